@@ -62,3 +62,15 @@ Each cell is exact / refused / counted twice / lost. A tap counts as refused eve
 | All packets on `red` and `blue` (best refused) | 0 / 200 / 0 / 0 | 0 / 33 / 0 / 167 | 0 / 42 / 0 / 158 | 0 / 200 / 0 / 0 |
 
 Release 0.7.0 is still better where names give no interface. The interfaces that lose packets were all shuffled, and ten of the 17 refusals end when the file is sent again. A refused tap of the last family is still short of the packets that were joined before the refusal.
+
+## What no rule can tell
+
+When the file comes, each of these has the same bytes and names as the case beside it, so they are left.
+
+| Case | Passes for |
+| --- | --- |
+| The first files of two threads that each get every packet ([J501](bugs/J501.md)) | A restart with a long overlap |
+| An overlap of over ten minutes ([P624](bugs/P624.md)), or one whose files begin together and come first ([P524](bugs/P524.md)) | Such threads |
+| Unicast frames between two rotations, with no third file ([P528](bugs/P528.md)) | A restart with a short overlap |
+| Two interfaces that are named alike, with no third file ([P522](bugs/P522.md)) | Threads that are dealt anew |
+| A restart from `eth12` to `eth1` ([P622](bugs/P622.md)) | Two interfaces |

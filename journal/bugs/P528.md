@@ -6,6 +6,6 @@
 - **Cause:** If one interface's file ends with the broadcasts that begin a file of the other, they reach a real beginning and a real end. `Matching.is_telling` in `plan/matching.py` then needs only two frames, or one that the beginning file stamped first.
 - **Suggested fix:** Don't let frames to broadcast and multicast addresses prove an overlap. See also [P522](P522.md).
 - **Fix:** A short run counts for each file if it has only broadcasts, if a third file shows that one writer goes on beside the other, or if the names give two interfaces. `build` waits for such a third file. See [telling writers apart](../telling-writers-apart.md).
-- **Still open:** On a cluster, unicast frames in two files that name no interface and come before both their neighbours. Those are byte for byte a restart with two common packets, which must count once.
+- **Still open:** On a cluster, unicast frames in two files that name no interface and come before both their neighbours. Those are byte for byte a restart with two common packets, which must count once, so no fix is left. Three of 200 generated taps lose one packet so. In two, the later file's pattern had an earlier file, but at no time of the other's, as when two names take turns.
 - **Cost:** A restart's overlap of under eight broadcasts counts twice, and one of under 100, or with a drop, is refused, unless it goes on in a neighbouring file.
 - **Tests:** `test_unicast_frames_between_two_rotations_count_for_each` in `tests/client/test_telling_writers_apart.py`, which has expected failures for what is open, and `test_broadcasts_between_two_rotations_count_for_each` in `tests/client/test_two_interfaces.py`.

@@ -179,6 +179,13 @@ def test_a_restart_may_rotate_once_under_its_new_name_and_often_under_one(order)
         count_named(files[::order], packets)
 
 
+def test_ten_minutes_of_files_that_rotate_every_half_minute_are_no_restart():
+    files, packets = staggered(44, 100_000, ("", ""))
+    count_named(files[:40], packets[: 150 * 41])
+    with pytest.raises(Refused, match="--separate"):
+        count_named(files)
+
+
 def test_two_names_that_keep_rotating_may_give_common_frames_one_stamp():
     packets = numbered(1200, 1000)
     ours, theirs = packets[::2], packets[1::2]

@@ -22,6 +22,7 @@ RESTART_US, RESTART_FILES = (
     600 * US,
     12,
 )  # The most that a restart's overlap takes, if it goes through several.
+FOLLOWED_FILES = 128  # It bounds the work. Two writers that rotate every 10 s have fewer in that time.
 RESTART_TURNS = 1  # Under two patterns of names, one of a restart's writers rotates at most so often in it.
 OWN_MARKS = 2  # More in the pause between two files show that their writer was off.
 NEAR_US = 5 * US  # A file's neighbour is sought at least so far from it.
@@ -220,10 +221,12 @@ def _along(one: _File, other: _File, reach: Callable[[_File], int]) -> Iterator[
 def _is_lasting(one: _File, other: _File) -> bool:
     """Whether their writers have had the same packets, from file to file, for longer than a restart takes."""
     ways = _along(one, other, lambda own: -own.span[0]), _along(one, other, lambda own: own.span[1])
-    further = list(islice(chain(*ways), RESTART_FILES - 1))
-    times_us = [*meet(one.span, other.span), *chain(*further)]
-    are_many = len(further) + 2 > RESTART_FILES and one.pattern != other.pattern
-    return bool(further) and (are_many or max(times_us) - min(times_us) > RESTART_US)
+    first_us, last_us = meet(one.span, other.span)
+    for files, span in enumerate(islice(chain(*ways), FOLLOWED_FILES), 3):
+        first_us, last_us = min(first_us, *span), max(last_us, *span)
+        if last_us - first_us > RESTART_US or (files > RESTART_FILES and one.pattern != other.pattern):
+            return True
+    return False
 
 
 def _both_keep_rotating(one: _File, other: _File) -> bool:
