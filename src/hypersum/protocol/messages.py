@@ -20,7 +20,7 @@ from hypersum.protocol.uploads import Lease, OpenUpload
 from hypersum.protocol.view import Tokens
 from hypersum.protocol.witness import Proof, Witness
 
-PROTOCOL = 5
+PROTOCOL = 6
 
 
 class Echo(Struct, frozen=True):
