@@ -1,32 +1,81 @@
 """A tap's overlap counts once, even if another tap has sent a copy of one of the two files."""
 
+from contextlib import suppress
+
 import pytest
 
+from hypersum.errors import Refused
 from tests.capture import wire
-from tests.client.copies import with_days
-from tests.client.test_overlaps import require
+from tests.client.copies import DAYS, with_days
+from tests.client.test_overlaps import REPEATED, require
 from tests.client.test_shared_packets import link
 
-h604 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="H604: a duplicate's tap isn't recorded")
+h604 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="H604: a hole can't be added later")
+listed = pytest.mark.parametrize("listed_taps", [(), ("east", "backup")])
 
 
+async def send(days, order, old=None, new=None):
+    """Each upload meets a new coordinator."""
+    old, new = wire.pcap(old or link()[:6000]), wire.pcap(new or link()[5980:])
+    uploads = {"old": ("east", old), "new": ("east", new), "copy": ("backup", old), "copy2": ("backup", new)}
+    for tap, data in map(uploads.get, order.split()):
+        await days.send(data, tap=tap)
+        await days.commits.flush()
+        await days.take_over()
+
+
+@listed
 @pytest.mark.parametrize(
     "order",
     [
         "old new copy",
         "old copy new",
-        pytest.param("copy old new", marks=h604),
+        "copy old new old copy2",
+        "copy copy2 new old",
+        "copy2 new old",
         pytest.param("copy new old", marks=h604),
     ],
 )
-def test_another_taps_copy_hides_no_overlap(order):
-    old, new = wire.pcap(link()[:600]), wire.pcap(link()[550:1200])
-    uploads = {"old": ("east", old), "new": ("east", new), "copy": ("backup", old)}
-
+def test_another_taps_copy_hides_no_overlap(order, listed_taps):
     async def scenario(days):
-        days.listed_taps = "east", "backup"
-        for tap, data in map(uploads.get, order.split()):
-            await days.send(data, tap=tap)
-        await require(days, link()[:1200])
+        days.listed_taps = listed_taps
+        with suppress(Refused):
+            await send(days, order)
+        await require(days, link())
+
+    with_days(scenario)
+
+
+@listed
+def test_a_duplicate_that_shows_a_double_count_is_refused_with_the_remedy(listed_taps):
+    async def scenario(days):
+        days.listed_taps = listed_taps
+        await send(days, "copy new")
+        with pytest.raises(Refused, match=f"overlap with east/2-0 has counted twice: delete {DAYS[0]}"):
+            await send(days, "old")
+        await days.forget(DAYS[0])
+        await send(days, "new old copy")
+        await require(days, link())
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("order", ["copy old new", "copy new old"])
+@pytest.mark.parametrize("name", [name for name in REPEATED if "rotation" in name])
+def test_a_copy_costs_a_rotation_nothing(name, order):
+    async def scenario(days):
+        await send(days, order, old, new)
+        await require(days, old + new)
+
+    old, new = REPEATED[name]()
+    with_days(scenario)
+
+
+def test_a_file_that_the_tap_never_sent_is_another_observation():
+    async def scenario(days):
+        await days.send(wire.pcap(link(seed=1)[:200]), tap="backup")
+        await days.send(wire.pcap(link(seed=1)[:200]), tap="east")
+        await send(days, "copy new")
+        await require(days, link(seed=1)[:200] + link()[:6000] + link()[5980:])
 
     with_days(scenario)

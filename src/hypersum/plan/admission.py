@@ -16,6 +16,7 @@ from hypersum.capture.holes import Holes
 from hypersum.errors import ChainEnded, Refused
 from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.plan.day import Day
+from hypersum.plan.duplicates import require_counted_once, unnoted
 from hypersum.plan.file_runs import are_sound
 from hypersum.plan.inquiry import Inquiry
 from hypersum.plan.ledger import Ledger
@@ -44,6 +45,7 @@ class Decision(Struct, frozen=True):
     verdict: Verdict
     receipts: Mapping[str, Receipt] = {}  # New ones, by day.
     relocations: Mapping[str, tuple[int, Segment]] = {}  # By day: a receipt's index, and its new segment.
+    duplicates: tuple[str, ...] = ()  # The days that are to note it: see `duplicates.py`.
 
 
 def require_modest(parent: Parent | None) -> None:
@@ -225,9 +227,12 @@ def _settle(
         Verdict(),
         set[tuple[int, int, Holes]](),
     )
-    asking = {**counted, **receipts}
+    duplicates = unnoted(offer, around)
+    asking = {**counted, **duplicates, **receipts}
     if jobs := (yield from inquiry.collations(asking)):
         return Verdict(collations=jobs)
+    for name, equal in duplicates.items():
+        require_counted_once(name, equal, segment.commons, around[name][1])
     with_new_holes = []
     ledgers = {number_of(name): ledger for name, (day, ledger) in around.items() if not day.off_site}
     # Each side of a midnight keeps what is known of it, since the other may be deleted.
@@ -346,7 +351,8 @@ def judge_by_day(
         for (name, ledger), index in zip(ledgers.items(), indexes, strict=True)
         if name not in receipts and not _is_credited(segment, ledger, index)
     )
-    return Decision(Verdict(replace(ack, uncredited=tuple(uncredited))), receipts, relocations)
+    verdict = Verdict(replace(ack, uncredited=tuple(uncredited)))
+    return Decision(verdict, receipts, relocations, tuple(unnoted(offer, around)))
 
 
 def _is_credited(segment: Segment, ledger: Ledger, equal: int | None) -> bool:

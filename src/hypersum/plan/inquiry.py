@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from hypersum.errors import Refused
 from hypersum.plan.day import Day
+from hypersum.plan.duplicates import also_sent_by
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.offers import Around, Offer, as_kept, left_elsewhere
 from hypersum.plan.overlaps import Collation, collation, known_between, one_for_each
@@ -17,7 +18,7 @@ from hypersum.plan.receipt import Common, Receipt, Segment
 from hypersum.plan.scattered import Lookup, Tracing, are_one_file
 from hypersum.plan.screening import are_marked_apart, are_plainly_distinct
 from hypersum.plan.sharing import SEPARATE, MayRepeat, Search, refusal, searches
-from hypersum.plan.writers import writers_of
+from hypersum.plan.writers import Writers, writers_of
 
 
 def _other_observers(tap: str, listed_taps: Collection[str]) -> set[str]:
@@ -124,12 +125,15 @@ class Inquiry:
     def _collations(self, name: str, new: Receipt) -> Iterator[Collation]:
         (day, ledger), own = self._around[name], new.segment
         beside = [(day, ledger, self._unscreened(new, ledger))]
+        if copies := also_sent_by(own.tap, day, ledger):
+            beside.append((day, ledger, sorted(copies.intersection(ledger.at_same_time(new)))))
+        is_copy = (at := ledger.index_of(own.key)) is not None and ledger.receipts[at].tap != own.tap
         beside += left_elsewhere(own, name, self._around) if day.neighbours and not new.is_stray else ()
         each = ((day, ledger, index) for day, ledger, indexes in beside for index in indexes)
         for day, ledger, index in each if new.hours else ():
             key = (other := (earlier := ledger.receipts[index]).segment).key
             if (
-                other.tap != own.tap
+                (other.tap != own.tap and (own.tap, key) not in day.duplicates)
                 or key in self._settled[name]
                 or self._shared.get(key)
                 or are_one_file(own, other)
@@ -139,7 +143,10 @@ class Inquiry:
             job = collation(new, earlier, known, is_suspect=key in self._suspects)
             if job and not ((done := self._collated.get(other.upload)) and done.is_apart):
                 if not (known or new.is_stray):
-                    job = replace(job, writers=writers_of(new, earlier, ledger, self._alike))
+                    # The neighbours of a file that is under another name may be so too, and be overlooked.
+                    least = Writers.BESIDE if is_copy or other.tap != own.tap else Writers.UNKNOWN
+                    writers = writers_of(new, earlier.credited_to(own.tap), ledger, self._alike)
+                    job = replace(job, writers=max(least, writers))
                 yield replace(job, other=as_kept(day, ledger, index), **_neighbour(own, other, day, ledger))
 
     def readings(self, name: str, new: Receipt) -> tuple[Receipt, list[Search], list[Lookup]]:

@@ -270,7 +270,9 @@ class DayIndex:
             self._ledgers[name].relocate(index, copy)
             puts[layout.resent_key(name, index + 1)] = copy
             self.edits[name] += 1
-        self._stage(list(map(self.day, decision.receipts)), puts)
+        for name in decision.duplicates:
+            self.remember(self.day(name).with_duplicate(offer.segment.tap, offer.segment.key))
+        self._stage(list(map(self.day, (*decision.receipts, *decision.duplicates))), puts)
         return (
             replace(decision.verdict, lacking=(*sorted(away),)) if decision.verdict.ack else decision.verdict
         )
