@@ -9,5 +9,7 @@
   - A relocation marks its receipt as `resent`, so a retry of the first upload would be told that it added nothing.
   - A later relocation replaces the list, and the catalog drops relocations when the day's captures expire.
 - **Why the ledger alone can't settle it:** It is the same whether or not `east` has sent the duplicate. So any rule without a new record also joins or refuses the files of two real taps.
-- **Suggested fix:** Give the other senders of a capture a record of their own, which archives and backups keep. Go by it wherever `inquiry.py`, `writers.py` and `Ledger.at_same_time` compare taps. If the duplicate comes last and overlaps a counted file of its tap, refuse it and say that the day must be deleted and sent again.
-- **Test:** `tests/client/test_overlaps_under_other_names.py` has both orders as expected failures. `tests/finds/core/h604_a_copy_under_another_tap_hides_an_overlap.py` shows the first on a cluster.
+- **Fix:** In part. A day's record notes the tap and the key of its last 128 duplicates (`plan/duplicates.py`), and the tap's later files are read against those too. Since their neighbours may be overlooked, such files are judged as if two writers ran side by side, which takes eight frames. A duplicate that comes after both files have been counted is read against its tap's files, and refused if their overlap has counted twice. The refusal says to delete the day and send it again.
+- **Cost:** An optional field in a day's record, of up to 8 KB. A duplicate under another name costs a commit, and a reading if it touches a file of its tap.
+- **Still open:** In that last order the day keeps its double count until it is deleted, since a hole can't be added later. Nothing is noted of appends, in a day that has let captures go, or beyond the last 128. The notes are in no archive, and a restore keeps only those of the history that wins. No further fix is known short of changing receipts.
+- **Test:** `tests/client/test_overlaps_under_other_names.py`, which has that order as an expected failure.

@@ -5,5 +5,6 @@
   `status --windows` called the sound file included, with the range 0 to 29,999 and nothing under "counted elsewhere". Only its JSON has the `holes`, which no document names. That table is as silent about them without any loss.
 - **Promise:** `salvage` lists the lost captures, and adds up the others (docs/recovery.md). Progress says exactly which packets are included (docs/architecture.md).
 - **Cause:** A receipt's holes never change (`plan/overlaps.py`). `_share_out_around` in `work/gathering.py` gives a lost receipt's beginning to a longer copy, but leaves the holes that rest on it. `_print_progress` in `cli/status.py` doesn't print them.
-- **Suggested fix:** Have a round fill the holes whose packets only lost receipts have, which would also let such a day be published. At the least, have `salvage` name each sound file that lacks packets, and print the holes under "counted elsewhere".
-- **Test:** `tests/finds/core/h701_a_salvage_drops_packets_of_a_sound_file.py`.
+- **Fix:** In part. `salvage` names each sound file that lacks packets, with their number, and `status --windows` prints the holes.
+- **Still open:** The sum lacks those packets. A salvage could count the sound file without the holes that rest on the lost one. But the round that heals the day adds the lost file to that sum, which would then count them twice. It would have to start afresh, and that fails if another lost capture is only in the sum, where today the day is healed. The other way is to give the healed receipt a hole, which changes what restores and archives rely on. Neither was built, and the second is left to try.
+- **Test:** `tests/simulation/test_lost_overlaps.py`, with an expected failure.

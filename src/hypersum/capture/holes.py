@@ -30,6 +30,10 @@ def without(ranges: Holes, holes: Holes) -> Holes:
     return tuple(part for first, end in gaps for part in within(ranges, first, end))
 
 
+def size(holes: Holes) -> int:
+    return sum(end - first for first, end in holes)
+
+
 def stretch_at(holes: Holes, index: int) -> tuple[bool, int]:
     """Return whether a packet is in a hole, and the index at which that changes."""
     at = bisect_right(holes, index, key=itemgetter(1))

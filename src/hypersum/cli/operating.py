@@ -237,6 +237,11 @@ def salvage(day: Day, store: Store, as_json: Json = False) -> None:
             f"Also left out: {appends} of those files, with {packets:,} packets, which can't be added before "
             "what is lost. They are sound, and --give-up would delete them."
         )
+    for one in result.partial:
+        note(
+            f"Also left out: up to {one.packets:,} packets of {one.tap}/{one.file} (receipt {one.receipt}), "
+            "which count with a lost file that it overlaps. It is sound, and --give-up would delete it."
+        )
     if result.version:
         note(f"{day} stays at version {result.version}, which has its first {result.included:,} files.")
     elif not result.left_out:

@@ -181,7 +181,9 @@ def _print_progress(report: "Progress", windows: bool) -> None:
                 runs_text(r.windows),
                 " ".join(f"{hour:02}h:{runs_text(runs)}" for hour, runs in r.hours.items()),
                 ", ".join(
-                    [f"first {r.skipped_packets:,} packets"] * bool(r.skipped_packets) + [*r.other_days]
+                    [f"first {r.skipped_packets:,} packets"] * bool(r.skipped_packets)
+                    + [f"packets {runs_text(r.holes)}"] * bool(r.holes)
+                    + [*r.other_days]
                 ),
             )
             for r in report.receipts

@@ -33,8 +33,9 @@ def also_sent_by(tap: str, day: Day, ledger: Ledger) -> set[int]:
 
 
 def _added(receipt: Receipt, ranges: Holes) -> int:
-    own = holes.without(holes.within(ranges, receipt.first, receipt.segment.end), receipt.segment.holes)
-    return sum(end - first for first, end in own)
+    return holes.size(
+        holes.without(holes.within(ranges, receipt.first, receipt.segment.end), receipt.segment.holes)
+    )
 
 
 def require_counted_once(name: str, equal: Receipt, commons: Iterable[Common], ledger: Ledger) -> None:
@@ -42,10 +43,8 @@ def require_counted_once(name: str, equal: Receipt, commons: Iterable[Common], l
     for common in commons:
         if (index := ledger.index_of(common.other)) is None:
             continue
-        other, pairs = ledger.receipts[index], sum(end - first for first, end in common.ours)
-        if _added(equal, common.ours) + _added(other, common.theirs) > pairs + sum(
-            one.packets for one in common.crossings
-        ):
+        other, apart = ledger.receipts[index], sum(one.packets for one in common.crossings)
+        if _added(equal, common.ours) + _added(other, common.theirs) > holes.size(common.ours) + apart:
             raise MayRepeat(
                 f"it has been counted under another tap's name (receipt {equal.id}), so its overlap with "
                 f"{other.segment.origin} has counted twice: delete {name}, and send this tap's files before "

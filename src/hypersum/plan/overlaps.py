@@ -8,7 +8,8 @@ what to read. What a receipt leaves out are its *holes*. They never change, and 
 day have their packets, but for `crossings.py`. See journal/overlapping-files.md.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import lru_cache
 from itertools import groupby, pairwise
 from operator import attrgetter
@@ -238,3 +239,15 @@ def holes_of(new: Receipt, commons: Sequence[Common], day: int, ledgers: Mapping
     """Return those that it has inherited, and the runs that it has in common with a day's receipts."""
     own = holes.joined(hole for one in commons for hole in left_to(one, day, ledgers))
     return holes.joined((*new.segment.holes, *holes.within(own, new.first, new.segment.end)))
+
+
+def resting_on(lost: Iterable[Receipt], ledger: Ledger) -> Iterator[tuple[Receipt, int]]:
+    """Yield the other receipts that leave packets to these, and how many at most."""
+    keys, ranges = {one.segment.key for one in lost}, defaultdict[int, list[tuple[int, int]]](list)
+    for common in (one for key in keys for one in ledger.commons.get(key, ())):
+        if common.other not in keys and (index := ledger.index_of(common.other)) is not None:
+            ranges[index] += common.theirs
+    for index, own in sorted(ranges.items()):
+        left = (receipt := ledger.receipts[index]).segment.holes
+        if packets := sum(holes.size(holes.within(left, *one)) for one in holes.joined(own)):
+            yield receipt, packets

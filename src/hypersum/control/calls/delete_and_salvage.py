@@ -18,6 +18,7 @@ from hypersum.control.state.machine import State
 from hypersum.errors import Busy, HypersumError, NotFound
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import Measured
+from hypersum.plan.overlaps import resting_on
 from hypersum.plan.receipt import Receipt
 from hypersum.protocol import api
 from hypersum.store.index import DayIndex
@@ -69,7 +70,7 @@ class Losses:
         name = self._day(call.day).day
         if (loss := self._require_loss(name)).receipts:
             raise HypersumError(f"the receipts of {name} are lost, so nothing can be added to it")
-        receipts, day = (await self._index.ledger(name)).receipts, self._day(name)
+        receipts, day = (ledger := await self._index.ledger(name)).receipts, self._day(name)
         if loss.captures and day.rebuild > day.last_version:
             self._rounds.forget(name)
             self._index.put(day := replace(day, rebuild=0))
@@ -86,8 +87,12 @@ class Losses:
             api.LostCapture(r.id, r.tap, r.name, r.packets, loss.has(r) or not r.segment.parent)
             for r in left_out
         )
+        partial = tuple(
+            api.LostCapture(r.id, r.tap, r.name, packets, lost=False)
+            for r, packets in resting_on(() if day.publication else left_out, ledger)
+        )
         included = day.published or day.included - len(lost)
-        return api.Salvaged(day.publication.version if day.publication else 0, included, lost)
+        return api.Salvaged(day.publication.version if day.publication else 0, included, lost, partial)
 
     async def delete(self, call: api.Delete) -> api.Deletion:
         if (day := self._index.day(call.day)).off_site and call.give_up:  # Its archive is lost.

@@ -105,6 +105,8 @@ class Salvaged(Struct, frozen=True):
     version: int  # The publication that stands, or 0.
     included: int  # Receipts in the newest snapshot.
     left_out: tuple[LostCapture, ...]
+    # Sound captures that overlap those, each with the most `packets` that the snapshot lacks of it.
+    partial: tuple[LostCapture, ...] = ()
 
 
 class ListDays(Call[list[DayInfo]], frozen=True):
