@@ -5,4 +5,5 @@
 - **Cause:** Files shared packets only from three quarters on.
 - **Fix:** Within a tap, one common mark leads to a reading, and eight common packets beyond chance refuse the upload: see [overlapping files](../overlapping-files.md).
 - **Cost:** Threads that get the same packets with the same timestamps need `--separate`. Filters under two taps' names are still judged by three quarters, since two links may share broadcasts.
-- **Test:** `test_any_other_overlap_is_refused` in `tests/client/test_overlaps.py`.
+- **Still open:** Under two names, such filters are byte for byte two links that have some frames in common, which must both count. So no rule can count both right.
+- **Test:** `test_any_other_overlap_is_refused`, and the expected failure `test_two_filters_under_two_names_do_not_count_twice`, in `tests/client/test_overlaps.py`.

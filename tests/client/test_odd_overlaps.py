@@ -41,15 +41,24 @@ def test_a_common_packet_that_is_stray_in_only_one_file_is_refused(at, order):
     need_separate(*[packets[:300], [*far[:at], packets[at], *far[at:]]][::order])
 
 
-FEW = pytest.mark.xfail(strict=True, reason="H505: so few pass for fillers")
+FEW = pytest.mark.xfail(strict=True, reason="H505: one packet passes for a mirror's copy")
 
 
 @either_order
-@pytest.mark.parametrize("size", [20, pytest.param(5, marks=FEW)])
+@pytest.mark.parametrize("size", [20, 5, 2, pytest.param(1, marks=FEW)])
 def test_a_burst_in_a_quiet_night_counts_once(size, order):
     packets = numbered(800 + size, 500_000)
     burst, morning = later(packets[800:], 3 * HOUR_US), later(packets[400:800], 7 * HOUR_US)
     count_as([packets[:400] + burst, burst + morning][::order], packets[:400] + burst + morning)
+
+
+@either_order
+@pytest.mark.parametrize("at", [0, 200, 400])
+def test_packets_that_each_rotation_has_in_one_place_are_no_burst(at, order):
+    packets = numbered(805, 500_000)
+    strays, morning = later(packets[800:], 3 * HOUR_US), later(packets[400:800], 7 * HOUR_US)
+    first, second = (own[:at] + strays + own[at:] for own in (packets[:400], morning))
+    count_as([first, second][::order], first + second)
 
 
 @pytest.mark.parametrize(

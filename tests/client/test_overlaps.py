@@ -173,18 +173,10 @@ def test_any_other_overlap_is_refused(name, order):
 
 
 EARLY_US, LATE_US = NOON_US - 96 * HOUR_US, NOON_US + 96 * HOUR_US
-FORK = pytest.mark.xfail(strict=True, reason="O624: too few packets follow the shared beginning")
 
 
 @either_order
-@pytest.mark.parametrize(
-    ("stray_us", "place"),
-    [
-        *product([5 * US, EARLY_US], [1, 300, 599]),
-        *product([LATE_US], [1, 300]),
-        pytest.param(LATE_US, 599, marks=FORK),
-    ],
-)
+@pytest.mark.parametrize(("stray_us", "place"), list(product([5 * US, EARLY_US, LATE_US], [1, 300, 599])))
 @pytest.mark.parametrize("count", [1, 3])
 def test_a_sorted_copy_counts_no_stray_again(count, stray_us, place, order):
     strays = [one._replace(time_us=stray_us + at) for at, one in enumerate(link(seed=1)[:count])]
@@ -196,6 +188,16 @@ def test_a_sorted_copy_counts_no_stray_again(count, stray_us, place, order):
         with suppress(Refused):
             await days.send(wire.pcap(second))
         await require(days, packets)
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("places", [2, 5])
+def test_a_copy_that_has_its_last_packets_in_another_order_is_refused(places):
+    async def scenario(days):
+        await days.send(wire.pcap(link()[:600]))
+        with pytest.raises(Refused, match="shares packets"):
+            await days.send(wire.pcap(link()[: 600 - places] + link()[599 : 599 - places : -1]))
 
     with_days(scenario)
 

@@ -9,11 +9,11 @@ from hypersum.errors import Refused
 from tests.client.copies import DAYS, with_days
 from tests.client.test_copy_histories import File, Tap, data_of, pytestmark  # noqa: F401
 
-no_clue = pytest.mark.xfail(strict=True, reason="J305: what is left has no sample, and another first packet")
+no_clue = pytest.mark.xfail(strict=True, reason="J305: what is left has no sample, and another beginning")
 
 
-@pytest.mark.parametrize("at", [pytest.param(0, marks=no_clue), 7, 110, 119])
-def test_what_is_left_of_a_copy_that_an_earlier_release_took_is_not_counted_again(at):
+@pytest.mark.parametrize("at, count", [(0, 1), pytest.param(0, 2, marks=no_clue), (7, 1), (110, 1), (119, 1)])
+def test_what_is_left_of_a_copy_that_an_earlier_release_took_is_not_counted_again(at, count):
     async def scenario(days):
         await days.send(data_of(copy), rule=TRUSTING_RULE)
         await days.forget(DAYS[0])
@@ -23,5 +23,5 @@ def test_what_is_left_of_a_copy_that_an_earlier_release_took_is_not_counted_agai
         await days.send(data_of(copy))
         assert await days.packets() == copy.frames()
 
-    copy = File(tap := Tap(impossible=range(at, at + 1)), 120, ("pcap",))
+    copy = File(tap := Tap(impossible=range(at, at + count)), 120, ("pcap",))
     with_days(scenario)

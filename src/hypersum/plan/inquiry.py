@@ -9,6 +9,7 @@ from collections.abc import Collection, Generator, Iterable, Iterator, Mapping, 
 from msgspec.structs import replace
 
 from hypersum.errors import Refused
+from hypersum.plan.altered import is_altered_copy
 from hypersum.plan.day import Day
 from hypersum.plan.duplicates import also_sent_by
 from hypersum.plan.ledger import Ledger
@@ -202,7 +203,11 @@ class Inquiry:
         key, done = (other := earlier.segment).key, self._collated.get(earlier.segment.upload)
         if key in self._settled[name] or key in self._offer.companions:
             return []
-        if key in self._copies or (done and done.is_shared):
+        if (
+            key in self._copies
+            or (done and done.is_shared)
+            or is_altered_copy(new, earlier, self._shared.get(key, 0))
+        ):
             raise refusal(other)
         if key in self._offer.distinct or (done and done.is_apart):
             return []

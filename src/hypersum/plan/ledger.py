@@ -160,15 +160,24 @@ class Ledger:
     def at_same_time(
         self, receipt: Receipt, except_taps: Container[str] = (), only_tap: str = ""
     ) -> list[int]:
-        """Return the indexes of those whose time meets a receipt's, unless both have lone strays there."""
+        """Return the indexes of those whose time meets a receipt's, unless both have lone strays there.
+
+        Strays that end one and begin the other may be a quiet link's. A recorder's fillers have one place.
+        """
         found, strays = set[int](), receipt.lone_strays
         for hour, is_stray in product(receipt.segment.census.hours, (False, True)):
-            if is_stray and hour.epoch_hour in strays:
+            side = None
+            if is_stray and hour.epoch_hour in strays and not (side := receipt.side_of(hour.epoch_hour)):
                 continue
             for tap, times in self._times.get((hour.epoch_hour, is_stray), {}).items():
                 if tap == only_tap if only_tap else tap not in except_taps:
                     later = times[bisect_left(times, (hour.first_s,)) :]
-                    found.update(index for _, first_s, index in later if first_s <= hour.last_s)
+                    found.update(
+                        index
+                        for _, first_s, index in later
+                        if first_s <= hour.last_s
+                        if not side or self.receipts[index].side_of(hour.epoch_hour) == -side
+                    )
         return sorted(index for index in found if self.receipts[index] is not VOID)
 
     def of_tap(self, tap: str, first_s: int, last_s: int) -> list[Receipt]:

@@ -316,6 +316,13 @@ class Receipt(Struct, frozen=True, gc=False):
         strays, hours = self.strays, self.segment.census.hours
         return strays and strays.difference(h.epoch_hour for h in hours if may_be_burst(h))
 
+    def side_of(self, epoch_hour: int) -> int:
+        """Return -1 or 1 if a stray hour is before or after its own, in time and in its file. Otherwise 0."""
+        census, strays = self.segment.census, self.strays
+        own = (hour.epoch_hour for hour in census.hours if hour.epoch_hour not in strays)
+        sides = {1 if hour < epoch_hour else -1 for hour in own}
+        return sum(sides) if census.sample and census.sample.is_ordered else 0
+
     @property
     def main_hours(self) -> tuple[HourCount, ...]:
         """The hours that it adds, without the stray ones."""

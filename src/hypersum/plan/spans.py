@@ -90,6 +90,7 @@ def _common_hours(one: Receipt, other: Receipt) -> Span:
     """
     ours, theirs = one.segment.census, other.segment.census
     strays = (lone := one.lone_strays) and lone & other.lone_strays
+    strays = frozenset(hour for hour in strays if one.side_of(hour) * other.side_of(hour) >= 0)
     hours = {hour.epoch_hour: hour for hour in theirs.hours}
     pairs = ((hour, hours.get(hour.epoch_hour)) for hour in ours.hours if hour.epoch_hour not in strays)
     each = (meet((own.first_s, own.last_s), (its.first_s, its.last_s)) for own, its in pairs if its)
