@@ -79,3 +79,31 @@ def test_a_file_that_the_tap_never_sent_is_another_observation():
         await require(days, link(seed=1)[:200] + link()[:6000] + link()[5980:])
 
     with_days(scenario)
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_duplicate_is_not_refused_for_its_taps_early_copy(is_lost):
+    """That copy's packets count with a fork as well, as those of any beginning under 100 do."""
+
+    async def scenario(days):
+        days.listed_taps = "east", "west", "backup"
+        await days.send(wire.pcap(link()[:50]), tap="east")
+        await days.send(wire.pcap(fork), tap="west")
+        await days.send(wire.pcap(link()[:600]), tap="backup")
+        days.gone |= {"1-0"} if is_lost else set()
+        await days.send(wire.pcap(link()[:600]), tap="east")
+        await require(days, link()[:600] + fork)
+
+    fork = link()[:50] + link(seed=1)[700:1300]
+    with_days(scenario)
+
+
+def test_a_duplicate_is_not_refused_for_a_file_that_has_gone():
+    async def scenario(days):
+        days.listed_taps = "east", "backup"
+        await send(days, "copy new", new=link()[5000:])
+        days.gone.add("2-0")
+        await send(days, "old")
+        assert days.total == len(link()) + 1000
+
+    with_days(scenario)

@@ -129,6 +129,8 @@ class Inquiry:
         if copies := also_sent_by(own.tap, day, ledger):
             beside.append((day, ledger, sorted(copies.intersection(ledger.at_same_time(new)))))
         is_copy = (at := ledger.index_of(own.key)) is not None and ledger.receipts[at].tap != own.tap
+        # A duplicate is compared with no relative, but its receipt has been.
+        shared = dict(ledger.shared_with(own.key)) if is_copy else self._shared
         beside += left_elsewhere(own, name, self._around) if day.neighbours and not new.is_stray else ()
         each = ((day, ledger, index) for day, ledger, indexes in beside for index in indexes)
         for day, ledger, index in each if new.hours else ():
@@ -136,7 +138,7 @@ class Inquiry:
             if (
                 (other.tap != own.tap and (own.tap, key) not in day.duplicates)
                 or key in self._settled[name]
-                or self._shared.get(key)
+                or shared.get(key)
                 or are_one_file(own, other)
             ):
                 continue
@@ -148,6 +150,8 @@ class Inquiry:
                     least = Writers.BESIDE if is_copy or other.tap != own.tap else Writers.UNKNOWN
                     writers = writers_of(new, earlier.credited_to(own.tap), ledger, self._alike)
                     job = replace(job, writers=max(least, writers))
+                if is_copy:  # It adds nothing, so a file that has gone is no cause to refuse it.
+                    job = replace(job, sign_us=None, ends=())
                 yield replace(job, other=as_kept(day, ledger, index), **_neighbour(own, other, day, ledger))
 
     def readings(self, name: str, new: Receipt) -> tuple[Receipt, list[Search], list[Lookup]]:
