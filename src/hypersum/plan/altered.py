@@ -2,6 +2,7 @@
 
 import struct
 
+from hypersum.capture.sample import read_marks
 from hypersum.plan.receipt import Receipt, Segment
 
 _SUMS = struct.Struct("<2Q")  # An identity: see native/walk_identity.h.
@@ -15,7 +16,7 @@ def is_altered_copy(new: Receipt, earlier: Receipt, shared: int) -> bool:
     if own.days != other.days:  # A deletion may have left just a first packet that a conversion has moved.
         return not other.census.sample and own.head != other.head and bool(_rests(own) & _rests(other))
     # The end of one is the other's in another order. A last packet alone may have been spoiled by a cut.
-    return 0 < shared < own.end - 1 and own.end == other.end and _hours(own) == _hours(other)
+    return 0 < shared < own.end - 1 and own.end == other.end and _have_same_packets(own, other)
 
 
 def _rests(segment: Segment) -> set[tuple[int, ...]]:
@@ -25,5 +26,11 @@ def _rests(segment: Segment) -> set[tuple[int, ...]]:
     return {tuple((whole - first) % 2**64 for whole, first in own) for own in pairs}
 
 
-def _hours(segment: Segment) -> list[tuple[int, ...]]:
-    return [(hour.first_s, hour.last_s, hour.packets, hour.fingerprint) for hour in segment.census.hours]
+def _have_same_packets(*segments: Segment) -> bool:
+    """Whether two agree in all that their receipts know and no order changes."""
+    hours = {
+        tuple((h.first_s, h.last_s, h.packets, h.fingerprint) for h in one.census.hours) for one in segments
+    }
+    samples = [sample for one in segments if (sample := one.census.sample) and sample.marks]
+    marks = {(one.first_us, one.last_us, *(m.order for m in read_marks(one.marks or b""))) for one in samples}
+    return len(samples) == len(segments) and len(hours) == len(marks) == 1
