@@ -5,5 +5,6 @@
   Random orders showed one more case, with no deletion. Each writer's early copy ended just at its own midnight, and then the later stamper's whole file came. Three packets counted twice.
 - **Promise:** A tap's overlapping files count each packet once, in any order, also if each writer stamps its own (docs/captures.md). A growing file and its finished self count each packet once (docs/taps.md).
 - **Cause:** By reading, `_settle` in `plan/admission.py` looks recorded crossings up by the upload's own key, which an early copy doesn't have. `Inquiry._collations` reads nothing in a day to which the upload adds no hours. So the file that has the pairs, in the other day, is never compared.
-- **Suggested fix:** Take over the crossings of the copies that begin like the upload. Or compare an upload that adds packets just beside a midnight with the files on its other side too.
-- **Test:** `tests/finds/core/h702_an_early_copy_counts_midnight_twice.py`.
+- **Fix:** In part. An upload takes over the crossings that are known of a beginning which it shares (`of_relatives` in `plan/crossings.py`).
+- **Still open:** The second case is what is left of H601: one upload ends at midnight, and what the other adds begins there.
+- **Test:** `tests/client/test_overlaps_at_midnight.py`, whose expected failure has that cause.

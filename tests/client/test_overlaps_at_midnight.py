@@ -50,6 +50,22 @@ def test_a_third_writer_may_have_them_too(order, skew_us):
     count_as([files[at] for at in order], PACKETS)
 
 
+@skews
+@pytest.mark.parametrize("day", DAYS)
+@pytest.mark.parametrize("seed", range(6))
+def test_an_early_copy_may_help_to_fill_a_deleted_day(seed, day, skew_us):
+    async def scenario(days):
+        rng, files = random.Random(seed), files_of(skew_us)
+        for own in rng.sample(files, len(files)):
+            await days.send(wire.pcap(own))
+        await days.forget(day)
+        for own in *rng.sample([*files[:2], files[2][:1500]], len(files)), files[2]:
+            await days.send(wire.pcap(own))
+        await require(days, PACKETS)
+
+    with_days(scenario)
+
+
 @pytest.mark.xfail(strict=True, reason="H601: files that have no day in common aren't compared")
 def test_both_writers_rotate_at_midnight():
     new = later(PACKETS[1000:], 20)

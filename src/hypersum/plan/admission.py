@@ -15,6 +15,7 @@ from hypersum.capture.cutting import MAX_DAYS
 from hypersum.capture.holes import Holes
 from hypersum.errors import ChainEnded, Refused
 from hypersum.periods import DAY_S, day_of, start_s
+from hypersum.plan.crossings import of_relatives
 from hypersum.plan.day import Day
 from hypersum.plan.duplicates import require_counted_once, unnoted
 from hypersum.plan.file_runs import are_sound
@@ -237,13 +238,14 @@ def _settle(
     ledgers = {number_of(name): ledger for name, (day, ledger) in around.items() if not day.off_site}
     # Each side of a midnight keeps what is known of it, since the other may be deleted.
     crossing = [one for one in commons if one.crossings and one not in segment.commons]
+    known = *commons, *of_relatives(segment, ledgers.values())
     for name, new in receipts.items():
         yield
         if crossing:
             receipts[name] = new = replace(
                 new, segment=replace(new.segment, commons=(*segment.commons, *crossing))
             )
-        if (holes := holes_of(new, commons, number_of(name), ledgers)) != new.segment.holes:
+        if (holes := holes_of(new, known, number_of(name), ledgers)) != new.segment.holes:
             receipts[name] = replace(new, segment=replace(new.segment, holes=holes))
             with_new_holes.append(name)
         receipts[name], searches, lookups = inquiry.readings(name, receipts[name])

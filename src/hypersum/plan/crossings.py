@@ -3,15 +3,17 @@
 No receipt of its own day has the pair of such a packet. So it is left out only if the other day adds that.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import product
 
 import numpy as np
+from msgspec.structs import replace
 
 from hypersum.capture import holes
 from hypersum.capture.holes import Holes
 from hypersum.capture.prints import Prints
 from hypersum.plan.ledger import Ledger
-from hypersum.plan.receipt import Common, Crossing
+from hypersum.plan.receipt import Common, Crossing, Segment
 from hypersum.plan.spans import DAY_US
 
 
@@ -23,6 +25,15 @@ def crossings_of(ours: Prints, theirs: Prints) -> list[Crossing]:
     pairs = np.column_stack([ours["number"][at], theirs["number"][at], days[at], its_days[at]])
     runs = np.split(pairs, 1 + np.flatnonzero((np.diff(pairs, axis=0) != (1, 1, 0, 0)).any(axis=1)))
     return [Crossing(len(run), *run[0].tolist()) for run in runs if len(run)]
+
+
+def of_relatives(segment: Segment, ledgers: Iterable[Ledger]) -> Iterator[Common]:
+    """Yield just the crossings that are known of a beginning which it shares with another capture."""
+    for ledger, fact in product(ledgers, segment.comparisons):
+        for common in ledger.commons.get(fact.other, ()):
+            begun = (one for one in common.crossings if one.ours < fact.shared)
+            if own := [replace(one, packets=min(one.packets, fact.shared - one.ours)) for one in begun]:
+                yield Common(common.other, common.file, (), (), tuple(own))
 
 
 def left_to(common: Common, day: int, ledgers: Mapping[int, Ledger]) -> Holes:
