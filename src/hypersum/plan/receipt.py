@@ -44,7 +44,7 @@ class Common(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True)
     file: bytes  # and its `sure_file`.
     ours: Holes  # The ranges of those packets in this capture,
     theirs: Holes  # and in the other.
-    crossings: tuple[Crossing, ...] = ()  # Releases before 0.8.1 noted none.
+    crossings: tuple[Crossing, ...] = ()  # Releases before 0.9.0 noted none.
 
     def seen_from(self, own: "Segment") -> "Common":
         """Return it as a fact about the other, given the segment that has it."""
