@@ -1,0 +1,8 @@
+# P701: A followed file that goes on past midnight gets a false gap after a pause
+
+- **Found by** an independent tester of the fixes to counting. Release 0.8.0 doesn't have it, since it came with the fix of [T621](T621.md).
+- **How it showed:** A watcher followed one file of two days, with a packet a second and no wrong time. The link was silent from 20:00 to 22:30 of the first day. Readers of that day were told that east has no file from 20:00 to 24:00, though the file was open throughout and its 5,400 packets after 22:30 were counted. The same file gave no gap when it was sent closed. It takes no fault.
+- **Promise:** A gap is a stretch that the tap's files don't cover (docs/caveats.md). A followed file's times are judged as a whole file's are (docs/captures.md).
+- **Cause:** `Receipt.covered_hours` judges each append by its file so far, and for good. After a clock hour with no packet, every append is stray until the new run has a tenth of the largest. If that happens only after midnight, no later append of the first day extends the file there. By reading, a whole day within such a run gets a gap of 24 hours and no sign-off.
+- **Suggested fix:** Let a run of appends that each follow the last in time cover its hours once it has enough packets in enough seconds to be real traffic, as `may_be_burst` does. Or judge a day's appends again when a later one shows that their run is real.
+- **Test:** `tests/finds/core/p701_a_followed_file_gets_a_false_gap_after_a_pause.py` is expected to fail.
