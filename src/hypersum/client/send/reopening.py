@@ -54,14 +54,14 @@ class Reopening:
 
 
 def _before_pauses(files: Collection[WatchedFile]) -> Iterator[WatchedFile]:
-    """Yield the acknowledged ones at whose last packet no other of their folder begins."""
+    """Yield the acknowledged ones after whose last packet there is a pause, and then another file."""
     beginnings = defaultdict[Path, list[int]](list)
     for first_us, folder in sorted((one.sight.span(one.ack)[0], one.sight.path.parent) for one in files):
         beginnings[folder].append(first_us)
     for file in (file for file in files if file.state == "acknowledged"):
         (first_us, last_s), others = file.sight.span(file.ack), beginnings[file.sight.path.parent]
         at = bisect_left(others, max(first_us + 1, (last_s - LATE_S) * US))
-        if at == len(others) or others[at] // US > last_s + LATE_S:
+        if at < len(others) and others[at] // US > last_s + LATE_S:
             yield file
 
 
