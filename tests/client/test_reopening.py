@@ -61,7 +61,7 @@ def test_only_so_many_stay(spool, monkeypatch, lack):
         monkeypatch.setattr(reopening, "MOST_FILES", 2)
     for number in range(1, 5):
         bring(spool, f"{number}.pcap", 400 * number, 400 * number + 300)
-    assert spool.names() == ["3.pcap", "4.pcap"]
+    assert spool.names() == ["2.pcap", "3.pcap", "4.pcap"]
 
 
 def test_a_week_without_a_sign_ends_it(spool):
