@@ -11,13 +11,13 @@ from msgspec.structs import replace
 
 from hypersum.archive.expiring import Expiry, entry_of_expired
 from hypersum.archive.measures import fitting_measures
+from hypersum.archive.origins import with_latest_origin
 from hypersum.archive.reading import BLOBS, Archive, Entry, checked_blob, goes_on_from, receipts_of, refs_of
 from hypersum.archive.runs import (
     Outcome,
     for_each_day,
     parse_range,
     with_archived_caveats,
-    with_latest_origin,
 )
 from hypersum.client.cluster import Cluster
 from hypersum.errors import Corrupt, HypersumError, NotFound
@@ -166,7 +166,7 @@ def _copy(
         outcome.copied_bytes += len(msgspec.json.encode(version))
         return archive.put_entry(version, life, entries, day.at_ms)
 
-    day = with_latest_origin(archive, day, entries)
+    day = with_latest_origin(cluster, archive, day, entries)
     day = replace(day, version=with_archived_caveats(archive, day, entries))
     assert day.version
     with suppress(Corrupt, NotFound):

@@ -3,6 +3,10 @@
 from hypersum.archive.reading import Archive, Entry, cluster_of
 
 
+def trunk_of(life: str) -> str:
+    return life.partition(".")[0]
+
+
 def branches_beside(archive: Archive, life: str, entries: list[Entry]) -> set[str]:
     """Return a life's other branches, and all that have gone on from those."""
     return _with_heirs(archive, [one for one in _family(life, entries) if one.life != life], entries)
@@ -15,7 +19,7 @@ def own_lives(archive: Archive, life: str, entries: list[Entry]) -> set[str]:
 
 
 def _family(life: str, entries: list[Entry]) -> list[Entry]:
-    return list({e.life: e for e in entries if e.life.partition(".")[0] == life.partition(".")[0]}.values())
+    return list({e.life: e for e in entries if trunk_of(e.life) == trunk_of(life)}.values())
 
 
 def _with_heirs(archive: Archive, starts: list[Entry], entries: list[Entry]) -> set[str]:

@@ -5,11 +5,10 @@ from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import suppress
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from hypersum.archive.lives import own_lives
 from hypersum.archive.objects import ArchiveFailure
-from hypersum.archive.reading import Archive, Entry, cluster_of
+from hypersum.archive.reading import Archive, Entry
 from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.periods import parse_day
 from hypersum.protocol import api
@@ -55,22 +54,6 @@ def for_each_day(days: Iterable[str], work: Callable[[Outcome, Executor], None])
     finally:
         for one in pool, blobs:
             one.shutdown(wait=False, cancel_futures=True)
-
-
-def with_latest_origin(archive: Archive, day: api.HeldDay, entries: list[Entry]) -> api.HeldDay:
-    """Return a day that came back from an earlier entry of its own matrix, as if it had from the latest.
-
-    Another archive may have missed the bytes or a sign-off. A caveat that the cluster lacks keeps them apart.
-    """
-    assert day.version
-    own, origin = day.version, Entry.parse(day.version.taken_from)
-    if not origin or cluster_of(origin.life) != cluster_of(own.life):
-        return day
-    last = max((entry for entry in entries if entry.has_matrix_of(origin)), default=origin)
-    with suppress(Corrupt, NotFound):
-        if not origin.covers(last) and own.after(archive.version(last), last.written_ms, day.marks) == own:
-            return replace(day, version=replace(own, taken_from=last.name), same_as=day.same_as and last.name)
-    return day
 
 
 def with_archived_caveats(archive: Archive, day: api.HeldDay, entries: list[Entry]) -> api.Version:

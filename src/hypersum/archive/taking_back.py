@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from hypersum.archive.lives import branches_beside, own_lives
 from hypersum.archive.measures import fitting_measures
 from hypersum.archive.originals import NotLeft, Originals, copy_name
+from hypersum.archive.origins import with_latest_origin
 from hypersum.archive.reading import (
     Archive,
     Entry,
@@ -31,7 +32,6 @@ from hypersum.archive.runs import (
     for_each_day,
     parse_range,
     with_archived_caveats,
-    with_latest_origin,
 )
 from hypersum.client.cluster import Cluster
 from hypersum.errors import Corrupt, HypersumError, NotFound
@@ -94,7 +94,7 @@ def _take_back(
 
 
 def _has_already(cluster: Cluster, archive: Archive, day: api.HeldDay, entry: Entry) -> bool:
-    own = with_latest_origin(archive, day, archive.all_entries()[day.day]).version
+    own = with_latest_origin(cluster, archive, day, archive.all_entries()[day.day]).version
     assert own
     if (origin := Entry.parse(own.taken_from)) and origin.covers(entry):
         return True

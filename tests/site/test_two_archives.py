@@ -1,0 +1,91 @@
+"""Each archive names its own branches, so only a day's files tell which entries of two are alike."""
+
+import itertools
+from contextlib import suppress
+
+import pytest
+
+from hypersum.archive.reading import Archive
+from hypersum.errors import HypersumError
+from hypersum.protocol import api
+from tests.client.commands import cells_of
+from tests.site.archives import Site, view
+from tests.site.test_archive_damage import bytes_in
+
+NUMBERS = itertools.count(1)
+
+
+@pytest.fixture(scope="module")
+def site(start_module_cluster):
+    return Site(start_module_cluster)
+
+
+@pytest.fixture
+def day():
+    return f"2026-07-{next(NUMBERS):02}"
+
+
+def lives_in(place, day):
+    return [cells_of(f"{place}#{entry.life}", day) for entry in Archive(place).newest(day)]
+
+
+@pytest.mark.parametrize("home_has_it", [True, False])
+def test_a_day_from_a_second_archive_hides_no_life_that_it_lacks(site, day, tmp_path, home_has_it):
+    home, second = tmp_path / "home", tmp_path / "second"
+    first = site.send(day, 1)
+    go_back = site.image(tmp_path / "image")
+    larger = first + site.send(day, 2, size=2000)
+    site.archive(day, home)
+    go_back()
+    own = first + site.send(day, 3) + site.send(day, 4)
+    for place in second, *[home] * home_has_it:
+        site.archive(day, place)
+    site.call(api.Delete(day))
+    site.take_back(day, second)
+    site.archive(day, home)
+    assert lives_in(home, day) == [larger, own]
+
+
+def fork_with_equal_totals(site, day, folder):
+    """Return the cells of two versions 2, of which `second` has one. The cluster has the other."""
+    first = site.send(day, 1)
+    go_back = site.image(folder / "image")
+    lost = first + site.send(day, 2)
+    site.archive(day, folder / "second")
+    go_back()
+    return lost, first + site.send(day, 3)
+
+
+def test_nor_is_it_entered_with_another_matrix_of_as_many_packets(site, day, tmp_path):
+    lost, other = fork_with_equal_totals(site, day, tmp_path)
+    site.archive(day, home := tmp_path / "home")
+    site.call(api.Delete(day))
+    site.take_back(day, tmp_path / "second")
+    site.archive(day, home)
+    assert lives_in(home, day) == [lost, other]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O705: only the entry's name is left to go by")
+def test_nor_does_an_expired_day_come_back_as_such_a_matrix(site, day, tmp_path):
+    _, own = fork_with_equal_totals(site, day, tmp_path)
+    site.expire(day, tmp_path / "home")
+    with suppress(HypersumError):
+        site.take_back(day, tmp_path / "second")
+        assert cells_of(site.store, day) == own
+
+
+@pytest.mark.parametrize("since", ["a sign-off", "a withdrawal"])
+def test_a_new_cluster_hides_the_first_archives_life_unless_that_has_a_caveat(
+    site, start_cluster, day, tmp_path, since
+):
+    first, second = tmp_path / "first", tmp_path / "second"
+    site.send(day, 1)
+    site.archive(day, second)
+    site.call(api.SignOff("tap1", day))
+    if since == "a withdrawal":
+        site.call(api.WithdrawSignOff("tap1", day))
+    site.archive(day, first)
+    (new := Site(start_cluster)).take_back(day, second)
+    new.archive(day, first)
+    assert len(view(first, day).manifests[day].other_lives) == (since == "a withdrawal")
+    assert bytes_in(first, day) == bytes_in(site.store, day)
