@@ -4,5 +4,5 @@
 - **How it showed:** A node's disk hangs during an upload, and the node is killed. `cluster down` exits 0 with "Stopped 0 nodes", while the node's threads still wait for the disk and hold the folder's lock.
 - **Promise:** docs/commands.md says that `cluster down` stops the cluster. O651's fix has it return only once each node's folder is free.
 - **Cause:** `find_nodes` in `deploy/local_processes.py` reads `/proc/PID/cmdline`, which is empty once the main thread has ended. So `has_ended` is never asked about that process.
-- **Suggested fix:** Also wait for the `lock` of each folder in `cluster.json`, and fail if one stays held.
-- **Test:** `tests/finds/operator/o708_cluster_down_misses_a_killed_node.py`.
+- **Fix:** `find_nodes` reads the command line and the folder of any thread that is left. So `down` waits for that process too, and fails if it doesn't end.
+- **Test:** `test_a_process_has_not_ended_while_one_of_its_threads_is_left` in `tests/ops/test_local.py`.

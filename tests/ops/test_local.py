@@ -227,12 +227,15 @@ def test_up_restarts_the_nodes_if_their_settings_were_edited_and_only_then(folde
     assert local.up(folder).status.reports["0"].settings.keep_captures_s == 1e9
 
 
-def test_a_process_has_not_ended_while_one_of_its_threads_is_left():
+def test_a_process_has_not_ended_while_one_of_its_threads_is_left(tmp_path):
     """A killed node's thread that waits for a slow disk still holds the folder's lock and the port."""
     script = "import ctypes, sys, threading; threading.Thread(target=sys.stdin.read).start()"
     script += "; ctypes.CDLL(None).pthread_exit(None)"
-    with subprocess.Popen([sys.executable, "-c", script], stdin=subprocess.PIPE) as process:
+    (config := tmp_path / "cluster.toml").touch()
+    words = [sys.executable, "-c", script, "hypersum", "node", "--config", config.name, "--dir", "data"]
+    with subprocess.Popen(words, stdin=subprocess.PIPE, cwd=tmp_path) as process:
         wait_for(lambda: "zombie" in Path(f"/proc/{process.pid}/status").read_text(), "its main thread's end")
         assert not has_ended(process.pid)
+        assert find_nodes(config) == {process.pid: tmp_path.resolve() / "data"}
         process.kill()
         wait_for(lambda: has_ended(process.pid), "its end")

@@ -24,9 +24,11 @@ from hypersum.archive.reading import (
     last_of_its_life,
     mapped,
     receipts_of,
+    refs_of,
     with_checksum,
     without_captures,
 )
+from hypersum.archive.room import Room, stored_bytes
 from hypersum.archive.runs import (
     Outcome,
     for_each_day,
@@ -51,7 +53,7 @@ def take_days_back(cluster: Cluster, days: str, archive: Archive) -> Iterator[Ou
         raise NotFound(
             f"no day in {archive.address} matches {days}: check the address, and see `hypersum days`"
         )
-    held = {one.day: one for one in cluster.call(api.ListVersions())}
+    held, room = {one.day: one for one in cluster.call(api.ListVersions())}, Room(cluster)
 
     def work(outcome: Outcome, pool: Executor) -> None:
         day = held.get(outcome.day) or api.HeldDay(outcome.day)
@@ -62,13 +64,13 @@ def take_days_back(cluster: Cluster, days: str, archive: Archive) -> Iterator[Ou
         if day.version and (day.is_lost or _gains_bytes(cluster, archive, day)):
             _mend(cluster, archive, pool, day, outcome)
         else:
-            _take_back(cluster, archive, pool, day, outcome)
+            _take_back(cluster, archive, pool, room, day, outcome)
 
     return for_each_day(asked, work)
 
 
 def _take_back(
-    cluster: Cluster, archive: Archive, pool: Executor, day: api.HeldDay, outcome: Outcome
+    cluster: Cluster, archive: Archive, pool: Executor, room: Room, day: api.HeldDay, outcome: Outcome
 ) -> None:
     entry, is_as_it_left = _chosen(archive, day)
     version = archive.version(entry)
@@ -84,7 +86,10 @@ def _take_back(
         )
     # No number may name two matrices.
     number = day.last_version if is_as_it_left else max(entry.version, day.last_version + 1)
-    with _leased(cluster) as owner:
+    with (
+        room.taking(stored_bytes(refs_of(version.snapshot, archive.part, pool.map))),
+        _leased(cluster) as owner,
+    ):
         writer = _Writer(cluster, archive, pool, day.day, owner)
         signers = version.joined(day.marks).signed_off
         snapshot = writer.snapshot(replace(version.snapshot, version=number), signers)
@@ -237,6 +242,11 @@ def _leased(cluster: Cluster) -> Iterator[str]:
     threading.Thread(target=renew, daemon=True).start()
     try:
         yield owner
+    except HypersumError:
+        ended.set()
+        with suppress(HypersumError):  # They may be filling the disks.
+            cluster.call(api.HoldBlobs(owner, ends=True))
+        raise
     finally:
         ended.set()
 

@@ -10,6 +10,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Sequence
+from itertools import chain
 from pathlib import Path
 
 from hypersum.errors import HypersumError
@@ -62,6 +63,12 @@ def spawn(command: Sequence[str], log: Path) -> int:
     return child.pid
 
 
+def _live_thread(process: Path) -> Path:
+    """A main thread that has ended shows no command line, though another may still wait for a disk."""
+    threads = chain([process], process.glob("task/*"))
+    return next((thread for thread in threads if (thread / "cmdline").read_bytes()), process)
+
+
 def find_nodes(config_path: Path) -> dict[int, Path]:
     """Return the data folder of each process that runs `hypersum node` with this config file.
 
@@ -70,14 +77,15 @@ def find_nodes(config_path: Path) -> dict[int, Path]:
     found = {}
     for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError, ValueError, IndexError):
-            words = os.fsdecode((process / "cmdline").read_bytes()).split("\0")
+            thread = _live_thread(process)
+            words = os.fsdecode((thread / "cmdline").read_bytes()).split("\0")
             options = words.index("node")
             if Path(words[options - 1]).name != "hypersum":
                 continue
             config, data = (words[words.index(o, options) + 1] for o in ("--config", "--dir"))
-            if (process / "cwd" / config).samefile(config_path):
+            if (thread / "cwd" / config).samefile(config_path):
                 parent = int((process / "stat").read_bytes().rpartition(b")")[2].split()[1])
-                found[int(process.name)] = real_path((process / "cwd").resolve() / data), parent
+                found[int(process.name)] = real_path((thread / "cwd").resolve() / data), parent
     # A node's children have its command line.
     return {pid: data for pid, (data, parent) in found.items() if parent not in found}
 

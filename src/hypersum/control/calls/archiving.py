@@ -123,6 +123,9 @@ class Archiving:
         self._redundancy.hurry(call.day)
 
     async def hold_blobs(self, call: api.HoldBlobs) -> str:
+        if call.ends:
+            self._term.leases.end(call.owner)
+            return call.owner
         self._term.leases.renew(owner := call.owner or self._term.leases.begin(_LEASE), _LEASE)
         return owner
 

@@ -170,6 +170,7 @@ class HoldBlobs(Call[str], frozen=True):
     """Return a new id under which blobs are kept for two minutes, or renew one."""
 
     owner: Annotated[str, Meta(pattern=r"\A([0-9]{1,19}-[0-9a-f]{16})?\Z")] = ""
+    ends: bool = False  # Let that one's blobs go instead.
 
 
 class RequireMatrix(Call[None], frozen=True):
