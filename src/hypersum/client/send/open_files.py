@@ -65,6 +65,7 @@ class _Track:
     read_s: float = 0  # All that the file held at the first such time of a day is acknowledged.
     sent_s: float = 0
     pause_s: float = 0
+    doubted_s: float = 0  # When it first waited for more packets, to tell its strays.
     ended_at: int = -1  # The most packets after which the cluster has ended its chain.
     stuck_s: float = 0  # The pause before its latest fresh start.
     unanswered: Append | None = None  # Sent again as it is, so that the cluster finds it equal.
@@ -147,7 +148,7 @@ class Following:
         """Make everything due, since the clock has been set back."""
         self._retry_s.clear()
         for track in self._tracks:
-            track.due_s = track.sent_s = track.read_s = 0
+            track.due_s = track.sent_s = track.read_s = track.doubted_s = 0
 
     def _track_of(self, path: Path) -> _Track | None:
         return next((track for track in self._tracks if track.path == path and not track.is_nameless), None)
@@ -276,14 +277,14 @@ class Following:
         position, now_s = append.records.position, self._clock()
         same_day = day_at(position.latest_s) == day_at(track.chain.latest_s)
         # A sign-off rests on the first reading after the day's late packets, so that one leaves none unsent.
-        same_day &= day_at(track.read_s - LATE_S) == day_at(now_s - LATE_S)
-        if (
-            position.packets < SHARED_START
-            and same_day
-            and not track.closed
-            and now_s < track.sent_s + track.pause_s
-        ):
-            return False
+        is_first = day_at(track.read_s - LATE_S) != day_at(now_s - LATE_S)
+        if position.packets < SHARED_START and not track.closed:
+            if not (is_first and track.chain.days) and append.may_have_strays(now_s):
+                track.doubted_s = track.doubted_s or now_s
+                if now_s < track.doubted_s + IDLE_S:
+                    return False
+            if same_day and not is_first and now_s < track.sent_s + track.pause_s:
+                return False
         track.sent_s, track.pause_s = now_s, min(2 * track.pause_s or APPEND_S, IDLE_S)
         return True
 

@@ -11,7 +11,7 @@ from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
-from io import FileIO
+from io import BytesIO, FileIO
 from itertools import chain
 from pathlib import Path
 
@@ -20,15 +20,17 @@ from msgspec.structs import replace
 from xxhash import xxh3_128
 
 from hypersum.capture.appends import WholeRecords
-from hypersum.capture.census import SHARED_START
+from hypersum.capture.census import SHARED_START, HourCount
 from hypersum.capture.compression import codec_of
+from hypersum.capture.cursor import read_packets
 from hypersum.capture.writers import HEAD_BYTES, Overwritten, Past, Progress, has_any_writer
 from hypersum.client.net.threads import meanwhile
 from hypersum.client.spool.files import IDLE_S, Stamp
 from hypersum.client.spool.notes import Mark
 from hypersum.client.spool.unsent_files import Sight
 from hypersum.errors import Corrupt, InvariantError, Refused
-from hypersum.plan.file_runs import Runs
+from hypersum.periods import DAY_S
+from hypersum.plan.file_runs import Runs, real_runs, runs_with
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.work.pieces import first_carry
 
@@ -50,6 +52,15 @@ class Append:
     records: WholeRecords
     digest: xxh3_128
     edges: tuple[bytes, bytes]
+
+    def may_have_strays(self, now_s: float) -> bool:
+        """Whether a short file has too few packets to show which times are wrong. Its receipt would stay so."""
+        runs = read_packets(BytesIO(self.body), None, last=True, skip=0, end=SHARED_START)
+        seconds = [second for run in runs for second in run.details["second"].tolist()]
+        if len(set(seconds)) == 1:  # These may all be fillers.
+            return abs(seconds[0] - now_s) > DAY_S
+        counts = Counter(second // 3600 for second in seconds)
+        return len(real_runs(runs_with((), [HourCount(*one, 0, (), 0, 0) for one in counts.items()]))) > 1
 
 
 @dataclass(frozen=True)
