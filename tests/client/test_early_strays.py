@@ -28,7 +28,7 @@ def test_an_early_copys_filler_refuses_no_later_file(early):
 
 
 @pytest.mark.parametrize("grows", [False, True])
-@pytest.mark.parametrize("place, early, off_s", [(1, 5, -7200), (0, 1, -9 * DAY_S), (0, 3, -9 * DAY_S)])
+@pytest.mark.parametrize("place, early, off_s", [(1, 5, -7200), (0, 3, -9 * DAY_S)])
 def test_a_watcher_waits_a_while_for_the_packets_that_show_a_stray(tap, place, early, off_s, grows):
     capture = Capture(tap.noon_s)
     capture.packets[place] = tap.noon_s + off_s, capture.packets[place][1]

@@ -7,10 +7,11 @@ far, and the next append brings them back. See `strays.py` for the rule.
 from collections.abc import Sequence
 
 from hypersum.capture.census import HourCount
-from hypersum.plan.strays import stray_hours
+from hypersum.plan.strays import may_be_burst, stray_hours
 
 Runs = tuple[tuple[int, int, int], ...]  # Each one's first and last epoch hour, and its packets. They rise.
 MOST_RUNS = 16
+RESUMED = 100  # A run that is still growing counts from so many packets on, since none is judged again.
 
 
 def runs_with(runs: Runs, hours: Sequence[HourCount]) -> Runs:
@@ -34,13 +35,14 @@ def real_runs(runs: Runs) -> Runs:
     if len(runs) < 2:
         return runs
     strays = stray_hours(tuple(HourCount(last, packets, 0, (), 0, 0) for _, last, packets in runs))
-    return tuple(run for run in runs if run[1] not in strays)
+    return tuple(run for run in runs if run[1] not in strays or (run[2] >= RESUMED and run[1] >= 24))
 
 
 def strays_among(runs: Runs, hours: Sequence[HourCount]) -> frozenset[int]:
-    """Return those of an append's hours that are stray in its file so far."""
+    """Return those of an append's hours that are stray in its file so far, and can't be real traffic."""
     real = real_runs(runs_with(runs, hours))
-    return frozenset(h.epoch_hour for h in hours if not any(a <= h.epoch_hour <= b for a, b, _ in real))
+    few = (hour.epoch_hour for hour in hours if not may_be_burst(hour))
+    return frozenset(hour for hour in few if not any(first <= hour <= last for first, last, _ in real))
 
 
 def real_days(runs: Runs, among: Sequence[int]) -> set[int]:

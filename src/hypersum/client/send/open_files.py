@@ -279,7 +279,7 @@ class Following:
         # A sign-off rests on the first reading after the day's late packets, so that one leaves none unsent.
         is_first = day_at(track.read_s - LATE_S) != day_at(now_s - LATE_S)
         if position.packets < SHARED_START and not track.closed:
-            if not (is_first and track.chain.days) and append.may_have_strays(now_s):
+            if not (is_first and track.chain.days) and append.may_have_strays():
                 track.doubted_s = track.doubted_s or now_s
                 if now_s < track.doubted_s + IDLE_S:
                     return False

@@ -29,7 +29,6 @@ from hypersum.client.spool.files import IDLE_S, Stamp
 from hypersum.client.spool.notes import Mark
 from hypersum.client.spool.unsent_files import Sight
 from hypersum.errors import Corrupt, InvariantError, Refused
-from hypersum.periods import DAY_S
 from hypersum.plan.file_runs import Runs, real_runs, runs_with
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.work.pieces import first_carry
@@ -53,13 +52,10 @@ class Append:
     digest: xxh3_128
     edges: tuple[bytes, bytes]
 
-    def may_have_strays(self, now_s: float) -> bool:
-        """Whether a short file has too few packets to show which times are wrong. Its receipt would stay so."""
+    def may_have_strays(self) -> bool:
+        """Whether a short file has too few packets to show which of its times are wrong."""
         runs = read_packets(BytesIO(self.body), None, last=True, skip=0, end=SHARED_START)
-        seconds = [second for run in runs for second in run.details["second"].tolist()]
-        if len(set(seconds)) == 1:  # These may all be fillers.
-            return abs(seconds[0] - now_s) > DAY_S
-        counts = Counter(second // 3600 for second in seconds)
+        counts = Counter(second // 3600 for run in runs for second in run.details["second"].tolist())
         return len(real_runs(runs_with((), [HourCount(*one, 0, (), 0, 0) for one in counts.items()]))) > 1
 
 
