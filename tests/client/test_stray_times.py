@@ -99,7 +99,7 @@ def test_a_stray_hides_no_lost_file():
 
 
 def test_a_stray_does_not_hide_that_a_day_lacks_all_of_its_tap():
-    later = link(120, 99, NOON_US + 72 * HOUR_US, 3600)
+    later = list(link(120, 99, NOON_US + 72 * HOUR_US, 3600))
     later.append(later[9]._replace(time_us=NOON_US))
     assert gaps_of([later]) == [(0, 24)]
     assert gaps_of([later, *hours()]) == gaps_of([*hours(), later]) == []
@@ -117,7 +117,7 @@ def test_a_stray_does_not_hide_that_a_day_lacks_all_of_its_tap():
     ],
 )
 def test_a_stray_beyond_a_midnight_takes_no_file_across_it(own, stray, gaps):
-    packets = link(3000, 0, MIDNIGHT_US + int(own[0] * HOUR_US), int((own[1] - own[0]) * 3600))
+    packets = list(link(3000, 0, MIDNIGHT_US + int(own[0] * HOUR_US), int((own[1] - own[0]) * 3600)))
     packets[1500] = packets[1500]._replace(time_us=MIDNIGHT_US + int(stray * HOUR_US))
     assert gaps_of([packets]) == gaps
 
@@ -148,7 +148,7 @@ def test_nor_in_a_receipt_that_noted_no_strays(own, others, gaps):
         ledger.receipts[0] = replace(new, segment=replace(new.segment, separate=None, strays=Strays()))
         assert await gaps_in(days) == gaps
 
-    packets = link(3000, 0, MIDNIGHT_US + int(own[0] * HOUR_US), int((own[1] - own[0]) * 3600))
+    packets = list(link(3000, 0, MIDNIGHT_US + int(own[0] * HOUR_US), int((own[1] - own[0]) * 3600)))
     with_days(scenario)
 
 
@@ -158,7 +158,7 @@ def test_a_followed_files_stray_hides_no_gap(begins, stray, gaps):
         await days.send(wire.pcap(second), await days.send(wire.pcap(first)))
         assert await gaps_in(days) == gaps
 
-    first, second = link(600, 0, MIDNIGHT_US + begins * HOUR_US, 3600), link(600, 1, MIDNIGHT_US, 3600)
+    first, second = list(link(600, 0, MIDNIGHT_US + begins * HOUR_US, 3600)), link(600, 1, MIDNIGHT_US, 3600)
     if stray:
         first[300] = first[300]._replace(time_us=MIDNIGHT_US + stray * HOUR_US)
     else:
@@ -167,7 +167,7 @@ def test_a_followed_files_stray_hides_no_gap(begins, stray, gaps):
 
 
 def at(hour, count=1, span_s=1):
-    return link(count, abs(int(100 * hour)), MIDNIGHT_US + int(hour * HOUR_US), span_s)
+    return list(link(count, abs(int(100 * hour)), MIDNIGHT_US + int(hour * HOUR_US), span_s))
 
 
 def gaps_of_appends(appends):

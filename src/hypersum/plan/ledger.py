@@ -178,7 +178,22 @@ class Ledger:
                         if first_s <= hour.last_s
                         if not side or self.receipts[index].side_of(hour.epoch_hour) == -side
                     )
+        found = (
+            {index for index in found if not self._has_only_such_strays(index, receipt)} if strays else found
+        )
         return sorted(index for index in found if self.receipts[index] is not VOID)
+
+    def _has_only_such_strays(self, index: int, receipt: Receipt) -> bool:
+        """Whether it is a short early copy, whose times here are lone strays in a longer copy and in another.
+
+        The longer one has all its packets, and is compared in its place.
+        """
+        early = self.receipts[index].segment
+        hours = {hour.epoch_hour for hour in early.census.hours}
+        if early.start or not receipt.lone_strays >= hours:
+            return False
+        copies = (self._indexes[key] for key, packets in self.shared_with(early.key) if packets >= early.end)
+        return any(self.receipts[at].lone_strays >= hours for at in copies)
 
     def of_tap(self, tap: str, first_s: int, last_s: int) -> list[Receipt]:
         """Return a tap's receipts that have packets in some time."""
