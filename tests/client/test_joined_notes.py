@@ -17,7 +17,7 @@ from hypersum.client.spool.files import IDLE_S
 from hypersum.client.spool.notes_file import state_folder
 from tests.client.test_lost_files import capture_at
 from tests.client.test_notes import LOST, damage
-from tests.client.test_watch import MONDAY, Tap
+from tests.client.test_watch import MONDAY, TUESDAY, Tap
 
 
 class Site(Tap):
@@ -329,7 +329,20 @@ def test_an_unsent_file_in_an_abandoned_folder_holds_its_taps_next_watcher(site)
 def test_a_reboot_makes_no_watcher_wait_for_the_files_of_another_of_its_tap(site):
     site.watch("west", tap="both")
     leave_unsent(site)
+    site.add("west/late.pcap", capture_at(TUESDAY, 1))
+    site.now_s += 3600
     site.watch("west", tap="both")
+    site.wait()
+    with closing(Watcher(Sender(site, "both"), [site.folder / "east"])):
+        assert site.signs_off("both")
+
+
+def test_a_tap_that_goes_back_to_its_earlier_folder_is_held_by_the_others_unsent_file(site):
+    site.watch("west", tap="both")
+    leave_unsent(site)
+    site.watch("west", tap="both")
+    assert not site.signs_off("both") and "b.pcap is unsent in a folder that is not" in site.notes[-1]
+    (site.folder / "east/b.pcap").rename(site.folder / "west/b.pcap")
     assert site.signs_off("both")
 
 
@@ -356,7 +369,8 @@ def test_no_watcher_waits_for_anothers_files_that_were_compressed_while_both_wer
     (site.folder / "east/b.pcap").unlink()
     site.add("east/b.pcap.gz", gzip.compress(LOST))
     site.watch("west", tap="both")
-    assert site.signs_off("both")
+    with closing(Watcher(Sender(site, "both"), [site.folder / "east"])):
+        assert site.signs_off("both")
 
 
 @pytest.mark.parametrize("restarts", [False, True])

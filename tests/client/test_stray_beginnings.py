@@ -100,6 +100,28 @@ def test_after_a_deletion_each_file_that_begins_with_one_filler_has_to_come_back
     assert signs_off(tap)
 
 
+@pytest.mark.parametrize(
+    "first",
+    [
+        30,
+        pytest.param(
+            600, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="T705: it may begin it")
+        ),
+    ],
+)
+def test_a_short_file_with_anothers_filler_makes_up_for_itself(tap, first):
+    def bring_both():
+        for second, count in (0, first), (100, 30):
+            write(tap.folder / f"{second}.pcap", after_a_filler(0, tap.noon_s + second, count))
+            tap.wait(10, steps=10)
+
+    bring_both()
+    delete_day(tap)
+    tap.now_s += DAY_S
+    bring_both()
+    assert signs_off(tap)
+
+
 def test_a_first_packet_at_the_very_end_of_9999_stops_nothing(spool):
     ng = forms.Ng()
     last_us = (start_s("9999-12-31") + DAY_S) * 10**6 - 1

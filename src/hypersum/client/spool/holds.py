@@ -1,5 +1,5 @@
 """At each start, a watcher takes what holds sign-offs in its folders from all the other notes of them.
-It does so again before a sign-off, if its folders have changed.
+It does so again before each sign-off, since folders move and watchers stop.
 
 A debt goes with its folder, however that is named or reached, and holds every tap that it may be of. If
 nothing shows where the folder is now, it holds each watcher that may have it. If its folder has been
@@ -29,7 +29,6 @@ from hypersum.client.spool.notes_file import (
     NAME,
     OWNER,
     TAKEN,
-    TAPS,
     UNREAD,
     Entries,
     NotesFile,
@@ -64,8 +63,8 @@ class _Debt(NamedTuple):
 class _Placing:
     """Where debts lie among a watcher's folders."""
 
-    def __init__(self, folders: Folders, new_taps: set[str]) -> None:
-        self._new_taps = new_taps
+    def __init__(self, folders: Folders, *, is_start: bool) -> None:
+        self._is_start = is_start
         self._folders, self._find, self._at = folders, cache(folders.find), cache(Folder.at)
 
     def _folder_of(self, debt: _Debt) -> Folder | None:
@@ -86,7 +85,8 @@ class _Placing:
             return False
         if self._is_in_place(debt):  # Its watcher may only be slower to start, if both have run before.
             is_missing = debt.fields.get("gone_on") or not _is_there(debt.path)
-            return bool(is_idle and debt.taps & (self._folders.taps if is_missing else self._new_taps))
+            is_left = is_first or is_missing or not self._is_start
+            return bool(is_idle and is_left and debt.taps & self._folders.taps)
         may_have_moved = is_first and is_idle and bool(self._folder_of(debt))
         return is_shared or bool(debt.taps & self._folders.names) or may_have_moved
 
@@ -118,7 +118,7 @@ def join_holds(file: NotesFile, entries: Entries, today: str, *, is_start: bool)
     same_cluster = (one for one in others if _is_local(file, one) and file.owner.has_cluster_of(one.owner))
     taken = {key for one in same_cluster for key in one.entries if key[0] == TAKEN}
     name, own = entries.setdefault((NAME, b""), file.path.name.encode()), list(_debts_in(entries))
-    placing, gone = _Placing(file.folders, _new_taps(file, entries)), taken if is_start else set()
+    placing, gone = _Placing(file.folders, is_start=is_start), taken if is_start else set()
     given_up = {one.content: one for one in own if one.mark(name) in gone}
     debts = [placing.as_own(one) for one in own if one.mark(name) not in gone]
     if given_up:
@@ -154,16 +154,6 @@ def join_holds(file: NotesFile, entries: Entries, today: str, *, is_start: bool)
     if debts != own:
         _store(debts, entries)
     return disks
-
-
-def _new_taps(file: NotesFile, entries: Entries) -> set[str]:
-    """Note its taps, and return those that it has never had. A subfolder that names one may be made late."""
-    taps = file.folders.taps
-    known = taps if (OWNER, b"") in entries else set()  # Notes from before release 0.8.1 don't say.
-    with suppress(KeyError, TypeError, ValueError):
-        known = set(map(str, json.loads(entries[TAPS, b""])))
-    entries[TAPS, b""] = json.dumps(sorted(known | taps)).encode()
-    return taps - known
 
 
 def _is_local(file: NotesFile, other: OtherNotes) -> bool:

@@ -21,7 +21,7 @@ import msgspec
 from hypersum.capture.census import SHARED_START
 from hypersum.client.spool.files import ANY_TAP, Disk, Stamp
 from hypersum.client.spool.holds import join_holds
-from hypersum.client.spool.notes_file import HOLDS, OWNER, UNREAD, Entries, NotesFile, Rows
+from hypersum.client.spool.notes_file import HOLDS, OWNER, TAKEN, UNREAD, Entries, NotesFile, Rows
 from hypersum.client.spool.openings import IDENTITY_DIGITS, forms_of
 from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
@@ -109,9 +109,16 @@ class SentLog:
         self._is_saved &= (is_same := saved == (self.entries, self._disks))
         return not is_same
 
-    def join_new_folders(self, today: str) -> bool:
-        """Take the holds of folders that have been moved here. Return whether there were any."""
-        if has_changed := self._file.find_folders() and self._join_holds(today, is_start=False):
+    def lacks_holds(self, today: str) -> bool:
+        """Return whether `take_holds` would take a debt."""
+        self._file.find_folders()
+        join_holds(self._file, entries := dict(self.entries), today, is_start=False)
+        return any(kind == TAKEN for kind, _ in entries.keys() - self.entries.keys())
+
+    def take_holds(self, today: str) -> bool:
+        """Take those of folders that have come here or been abandoned. Return whether there were any."""
+        self._file.find_folders()
+        if has_changed := self._join_holds(today, is_start=False):
             self._retry_s = 0
             self.catch_up()
             self.sync()
@@ -251,7 +258,9 @@ class SentLog:
         if earlier == ack.head != name and life > files[earlier].life and not is_steady:
             earlier = ""  # Only its first packet was noted, and other files may begin with that.
         if not (earlier or ack.start) and ack.head in started:
-            return False  # It is too short for a start, so it may be the beginning of a file that is noted.
+            for other, held in files.items():  # A long file's name doesn't show what its beginnings are.
+                if str(other).startswith(ack.head if held.packets >= SHARED_START else name):
+                    return False  # It is too short for a start, and may be the beginning of that one.
         own = files.get(earlier) or _Held(0, life, NO_TIME)
         own = own._replace(first_us=first_us) if first_us != NO_TIME else own
         if ack.packets < own.packets or life < own.life:

@@ -43,7 +43,6 @@ CREATE TABLE IF NOT EXISTS marks (tap TEXT, start BLOB, mark BLOB, PRIMARY KEY (
 TABLES = "days", "lives", "disks", "entries", "sent", "marks"
 # Kinds of entries. UNREAD has the latest day on which holds may have been lost. See `holds.py` for the rest.
 HOLDS = OWNER, DEBTS, UNREAD, NAME, TAKEN = "owner", "debts", "unread", "name", "taken"
-TAPS = "taps"  # Those for which it has looked at other notes.
 LOCK_WAIT_S = 5.0  # For a watcher that is just ending.
 _MACHINE_ID = Path("/etc/machine-id")
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
@@ -121,10 +120,8 @@ class NotesFile:
         self._superseded: Path | None = None
         self._is_unread = False  # Then it may have holds that writing would destroy.
 
-    def find_folders(self) -> bool:
-        """Look for the watcher's folders again, and return whether there is a new one."""
-        before, self.folders = self.folders, Folders(self._given, self.folders.tap)
-        return not set(before.all).issuperset(self.folders.all)
+    def find_folders(self) -> None:
+        self.folders = Folders(self._given, self.folders.tap)
 
     def read(self, rows: Rows) -> bool:
         """Fill `rows`, and return whether this file has just those.

@@ -144,9 +144,10 @@ class Owed:
         }
         self._sights: list[Sight] = []  # At the last look.
 
-    def load_debts(self) -> None:
-        """Call this once the notes have taken others' holds. The next `look` tells which are lost."""
+    def load_debts(self, now_s: float) -> None:
+        """Call this once the notes have taken others' holds."""
         self._debts.load()
+        self.look(self._sights, now_s)
 
     def recall(self, tap: str, path: Path, stamp: Stamp) -> Sight:
         """Meet a file that was sent before this start, and read it only if the notes lack its length."""
