@@ -173,6 +173,17 @@ def test_so_does_one_that_an_earlier_release_took(separate):
     with_days(scenario)
 
 
+@pytest.mark.parametrize("is_left_out", [True, False])
+def test_an_early_copy_is_left_out_with_the_file_that_was_read_in_its_place(is_left_out):
+    async def scenario(days):
+        await days.send(wire.pcap(link()[800:2800]))
+        await fork(days, main=[link()[2600:]] * is_left_out, side=[link(), link()[:1600]])
+        lose(days, "1-0", *["2-0"] * is_left_out)
+        await require_restored(days, link()[800 * is_left_out :], is_marked=is_left_out)
+
+    with_days(scenario)
+
+
 @pytest.mark.parametrize("name", ["two filters", "a restart with another snap length"])
 def test_an_inexact_overlap_stops_the_restore(name):
     async def scenario(days):

@@ -70,7 +70,7 @@ class Orphans:
         self._parts = defaultdict[str, dict[str, _Orphan]](dict)  # By upload, and by day.
         # By `_side_of`: the keys of the captures that were acknowledged beside each other.
         self._companions = defaultdict[tuple[str, str], frozenset[str]](frozenset)
-        # By `sure_file`: the runs that later captures had in common with it, each with the key that had them.
+        # By `sure_file`: the runs that it had in common with others, each with the key of the copy read.
         self._runs = defaultdict[bytes, dict[tuple[str, Common], None]](dict)
         self._suspects: dict[str, str] = {}  # By key, the origins of the captures that may repeat others.
         self._named, self._separate = set[str](), set[str]()  # Those told to an operator, and vouched for.
@@ -160,6 +160,7 @@ class Orphans:
             self._parts[orphan.segment.upload].setdefault(_day_of(orphan.record), orphan)
             for one in orphan.segment.commons:
                 self._runs[one.file][one.other, one.seen_from(orphan.segment)] = None
+                self._runs[orphan.segment.sure_file][orphan.segment.key, one] = None
         suspects, separate = dict[str, str](), self._separate
         for orphan in orphans:
             try:
@@ -263,7 +264,7 @@ class Orphans:
         """Return a capture with the runs that later ones left to it, if a day has those without a hole.
 
         Both histories may have taken such a file, and only the receipt that lost knows of the run.
-        Raises MayRepeat if that fact is about another copy of its file, and no reading will show it anew.
+        Raises MayRepeat if a run is known only of a copy that the day lacks, and no reading will show it.
         """
         commons = {one.other: one for one in own.commons}
         runs = [pair for pair in self._runs[own.sure_file] if within(pair[1].ours, own.first, own.end)]
@@ -271,6 +272,8 @@ class Orphans:
             ledger = await self._index.ledger(name)
             if run.other in commons or (at := ledger.index_of(run.other)) is None:
                 continue
+            if key != own.key and ledger.index_of(key) is not None:
+                continue  # That copy has the packets, or their hole.
             other, may_have_holes = as_kept(self._index.day(name), ledger, at), own.separate is False
             if may_have_holes and key == own.key:
                 commons[run.other] = run
