@@ -150,20 +150,18 @@ def test_random_slices_that_both_histories_took_count_as_the_stream(seed):
 
 
 @pytest.mark.parametrize("is_kept", [False, True])
-def test_an_early_copy_of_the_other_file_is_read_beside_it_or_stops_the_restore(is_kept):
+def test_so_it_does_if_the_other_file_has_an_early_copy(is_kept):
     async def scenario(days):
         side = [link()[:5000], link()[:6000], second := link()[4000:]]
         await fork(days, main=[second], side=side)
         lose(days, *() if is_kept else ("1-0", "4-0"))
-        assert await take_in(days, days.read) != is_kept
-        days.gone.clear()
-        assert await days.packets() == frames(link())
+        await require_restored(days, link())
 
     with_days(scenario)
 
 
 @pytest.mark.parametrize("separate", [False, True])
-def test_so_does_one_that_an_earlier_release_took(separate):
+def test_it_stops_the_restore_if_an_earlier_release_took_the_other_file(separate):
     async def scenario(days):
         first, second = link()[:6000], link()[4000:]
         await fork(days, main=[second], side=[by_old_release(days, first, "0.7.0"), second])
@@ -174,12 +172,13 @@ def test_so_does_one_that_an_earlier_release_took(separate):
 
 
 @pytest.mark.parametrize("is_left_out", [True, False])
-def test_an_early_copy_is_left_out_with_the_file_that_was_read_in_its_place(is_left_out):
+@pytest.mark.parametrize("first", [800, 40])
+def test_an_early_copy_is_left_out_with_the_file_that_was_read_in_its_place(is_left_out, first):
     async def scenario(days):
-        await days.send(wire.pcap(link()[800:2800]))
-        await fork(days, main=[link()[2600:]] * is_left_out, side=[link(), link()[:1600]])
+        await days.send(wire.pcap(link()[first:2800]))
+        await fork(days, main=[link()[2600:]] * is_left_out, side=[link(), link()[: 2 * first]])
         lose(days, "1-0", *["2-0"] * is_left_out)
-        await require_restored(days, link()[800 * is_left_out :], is_marked=is_left_out)
+        await require_restored(days, link()[first * is_left_out :], is_marked=is_left_out)
 
     with_days(scenario)
 

@@ -70,8 +70,8 @@ class Orphans:
         self._parts = defaultdict[str, dict[str, _Orphan]](dict)  # By upload, and by day.
         # By `_side_of`: the keys of the captures that were acknowledged beside each other.
         self._companions = defaultdict[tuple[str, str], frozenset[str]](frozenset)
-        # By `sure_file`: the runs that it had in common with others, each with the key of the copy read.
-        self._runs = defaultdict[bytes, dict[tuple[str, Common], None]](dict)
+        # By `sure_file`, and by key: the runs in common with others, each with the key of the copy read.
+        self._runs = defaultdict[bytes | str, dict[tuple[str, Common], None]](dict)
         self._suspects: dict[str, str] = {}  # By key, the origins of the captures that may repeat others.
         self._named, self._separate = set[str](), set[str]()  # Those told to an operator, and vouched for.
 
@@ -160,7 +160,8 @@ class Orphans:
             self._parts[orphan.segment.upload].setdefault(_day_of(orphan.record), orphan)
             for one in orphan.segment.commons:
                 self._runs[one.file][one.other, one.seen_from(orphan.segment)] = None
-                self._runs[orphan.segment.sure_file][orphan.segment.key, one] = None
+                for copy in orphan.segment.sure_file, orphan.segment.key:
+                    self._runs[copy][orphan.segment.key, one] = None
         suspects, separate = dict[str, str](), self._separate
         for orphan in orphans:
             try:
@@ -267,7 +268,9 @@ class Orphans:
         Raises MayRepeat if a run is known only of a copy that the day lacks, and no reading will show it.
         """
         commons = {one.other: one for one in own.commons}
-        runs = [pair for pair in self._runs[own.sure_file] if within(pair[1].ours, own.first, own.end)]
+        copies: list[bytes | str] = [own.sure_file, *(fact.other for fact in own.comparisons if fact.shared)]
+        known = (pair for copy in copies for pair in self._runs[copy])
+        runs = [pair for pair in known if within(pair[1].ours, own.first, own.end)]
         for name, (key, run) in product(own.days, sorted(runs, key=lambda pair: pair[0] != own.key)):
             ledger = await self._index.ledger(name)
             if run.other in commons or (at := ledger.index_of(run.other)) is None:
