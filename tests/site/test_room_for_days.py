@@ -13,6 +13,7 @@ from hypersum.periods import start_s
 from tests.capture.forms import bulk
 from tests.client.commands import cells_of, wait_for
 from tests.site.archives import Site
+from tests.site.test_archive_damage import lose, tile_blobs
 
 LARGE, SMALL = "2026-08-01", "2026-08-02"
 
@@ -45,6 +46,20 @@ def test_a_day_that_does_not_fit_is_not_begun(archived, start_cluster):
         large, _ = taking_back.take_days_back(site.client, "all", Archive(place))
         wait_for(lambda: not next(taking_back.take_days_back(site.client, SMALL, Archive(place))).error, "it")
     assert "add nodes" in large.error and cells_of(site.store, SMALL) == cells
+
+
+def test_nor_is_a_mending(archived, start_cluster):
+    place, _ = archived
+    size = sum(path.stat().st_size for path in (place / "days" / LARGE).iterdir())
+    site = Site(lambda nodes, **settings: start_cluster(nodes, disk_bytes=size * 3 // 2, **settings))
+    site.take_back(LARGE, place)
+    lose(site, LARGE, {min(tile_blobs(site, LARGE))})
+    with (
+        patch("hypersum.archive.room.ROOM_S", 0),
+        patch.object(Cluster, "put_blob", side_effect=AssertionError),
+        pytest.raises(HypersumError, match="add nodes"),
+    ):
+        site.take_back(LARGE, place)
 
 
 def test_what_a_failed_day_has_stored_goes_at_once(archived, start_cluster):

@@ -62,7 +62,8 @@ def take_days_back(cluster: Cluster, days: str, archive: Archive) -> Iterator[Ou
             cluster.call(api.TakeCaveats(day.day, known), busy_s=120)
             outcome.took_caveats = True
         if day.version and (day.is_lost or _gains_bytes(cluster, archive, day)):
-            _mend(cluster, archive, pool, day, outcome)
+            with room.taking(_mending_bytes(archive, pool, day)):
+                _mend(cluster, archive, pool, day, outcome)
         else:
             _take_back(cluster, archive, pool, room, day, outcome)
 
@@ -166,6 +167,18 @@ def _replacing_text(archive: Archive, pool: Executor, day: api.HeldDay) -> str:
                 f"{day.day}`. That deletes any later files too, so first see that the taps still have them"
             )
     return ""
+
+
+def _mending_bytes(archive: Archive, pool: Executor, day: api.HeldDay) -> int:
+    """A mending writes the whole day anew. Its own lists may be lost, so go by the nearest entry's."""
+    assert day.version
+    smaller = [
+        entry for entry in archive.entries_of(day.day) if entry.packets <= day.version.snapshot.packets
+    ]
+    with suppress(Corrupt, NotFound):
+        if entry := max(smaller, key=lambda one: (one.packets, one.written_ms), default=None):
+            return stored_bytes(refs_of(archive.version(entry).snapshot, archive.part, pool.map))
+    return 0
 
 
 def _mend(cluster: Cluster, archive: Archive, pool: Executor, day: api.HeldDay, outcome: Outcome) -> None:
