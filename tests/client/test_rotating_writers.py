@@ -71,3 +71,38 @@ def test_a_rotation_behind_such_a_mirror_loses_nothing(step_us, copies):
     packets = mirrored(numbered(200, step_us), copies)
     for turn in range(300, 308):
         count_as([packets[:turn], packets[turn:]], packets)
+
+
+@either_order
+@pytest.mark.parametrize(
+    "before, after",
+    [
+        ("a-11 b-5 b-3 c0", "c0 b2 c5"),
+        ("a-3 b-3 c-2 d-1 b0", "c0 d1 c2 d2"),
+        ("a-8 b-5 c1", "c0 c1"),
+        pytest.param(
+            "a-4 b0 c1", "b0 c1 d2", marks=pytest.mark.xfail(strict=True, reason="P702: as two slices")
+        ),
+    ],
+)
+def test_a_rotation_amid_a_mirrors_interleaved_copies_loses_none(before, after, order):
+    """Each word is a frame, and its time from the rotation."""
+
+    def copies(packets, first_us):
+        times = (
+            (first_us + 30 * at + late_us, one) for at, one in enumerate(packets) for late_us in (0, 6, 15)
+        )
+        return [one._replace(time_us=cut_us + time_us) for time_us, one in times]
+
+    cut_us, packets = NOON_US + 10**6, numbered(300)
+    first, second = (
+        [packets[ord(word[0]) + 3]._replace(time_us=cut_us + int(word[1:])) for word in words.split()]
+        for words in (before, after)
+    )
+    first, second = copies(packets[:100], -3020) + first, second + copies(packets[200:], 20)
+    count_as([first, second][::order], first + second)
+
+
+def test_two_restarts_with_a_short_file_between_them_count_once():
+    packets = numbered(5800, 500_000)
+    count_as([packets[:3800], packets[3200:4920], later(packets[4900:], 2)], packets)

@@ -320,6 +320,17 @@ class Matching:
             return self._pairs < FEED or bool(gaps)
         return self._writers == Writers.BESIDE and _frames(ours) < min(FEED, ENOUGH_MARKS * (1 + gaps))
 
+    def _may_be_copies(self) -> bool:
+        """Whether they are behind a mirror, and share no more time than their skew, as at a rotation."""
+        ours, theirs = (one["time_us"] for one in self._first_pairs)
+        skews_us, common_us = (
+            abs(ours - theirs),
+            min(ours.max(), theirs.max()) - max(ours.min(), theirs.min()),
+        )
+        if self._writers == Writers.RESTARTED or not skews_us.any() or common_us > _median(skews_us):
+            return False
+        return any(_frames(own) < SHARE * len(own) for own in (one.rare(one.timely) for one in self._sides))
+
     def _begins_a_file(self) -> bool:
         """An earlier append of the other may have ended with that file's first packet."""
         return any(not side.first and side.unpaired()[0] <= 1 for side in self._sides)
@@ -346,7 +357,7 @@ class Matching:
     def is_telling(self) -> bool:
         """Whether the pairs are more than a mirror's duplicates, a flood, keepalives or two links give."""
         ours, theirs = self._first_pairs
-        if self._may_be_two_links():
+        if self._may_be_two_links() or self._may_be_copies():
             return False
         if len(ours) == 1:
             return self.is_one_packet() and self._is_one_enough()
