@@ -21,6 +21,7 @@ With one plain credit, ordinary five-minute files could use it up just before a 
 - A compaction that is under way keeps a fifth of its pace, since its shards would be given up after 10 s of silence.
 - Merges are part of a background round. They stop for a minute after a sign-off, and a publication cancels a small round that may be merging.
 - Urgent repairs and [their further audits](bugs/J312.md), making room, and audits that an operator waits for don't stand back.
+- While a reader waits for a pass, passes [stand back only for an awaited publication](bugs/J312.md).
 
 ## A mistake
 
