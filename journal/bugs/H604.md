@@ -12,5 +12,5 @@
 - **Fix:** In part. A day's record notes the tap and the key of its last 128 duplicates (`plan/duplicates.py`), and the tap's later files are read against those too. Since their neighbours may be overlooked, such files are judged as if two writers ran side by side, which takes eight frames. A duplicate that comes after both files have been counted is read against its tap's files, and refused if their overlap has counted twice. The refusal says to delete the day and send it again.
 - **Wrong guess:** That a duplicate could be judged like a new file. It is compared with no relative, so it was refused for its tap's short early copy, and for a neighbour that had gone.
 - **Cost:** An optional field in a day's record, of up to 8 KB. A duplicate under another name costs a commit, and a reading if it touches a file of its tap.
-- **Still open:** In that last order the day keeps its double count until it is deleted, since a hole can't be added later. Nothing is noted of appends, in a day that has let captures go, or beyond the last 128. The notes are in no archive, and a restore keeps only those of the history that wins. No further fix is known short of changing receipts.
+- **Still open:** In that last order the day keeps its double count until it is deleted, since a hole can't be added later. Nothing is noted of a listed tap's files ([P704](P704.md)), of appends, in a day that has let captures go, or beyond the last 128. The notes are in no archive, and a restore keeps only those of the history that wins. No further fix is known short of changing receipts.
 - **Test:** `tests/client/test_overlaps_under_other_names.py`, which has that order as an expected failure.

@@ -5,5 +5,6 @@
   On another day both files had been counted, and were sent again from one backup folder. The second was refused, with the advice to delete the day, which was right as it stood.
 - **Promise:** A capture that is sent again, also from another tap, counts once and changes nothing. The same packets in different captures of two listed taps count twice (docs/taps.md), and such files are never compared (docs/captures.md).
 - **Cause:** `unnoted` in `plan/duplicates.py` and `Inquiry._collations` take every duplicate for the sender's own file. They don't ask whether the two files are credited to two listed taps.
-- **Suggested fix:** Read no pair of files whose receipts are two listed taps', and note no duplicate that one listed tap sends of another's file.
-- **Test:** `tests/finds/core/p704_a_duplicate_joins_two_listed_taps.py` is expected to fail.
+- **Fix:** No duplicate of a listed tap's file is noted, and two duplicates are never read against each other.
+- **Cost:** H604 stays open where the copy's name is a listed tap, since that has the very uploads of this case.
+- **Test:** `tests/client/test_overlaps_under_other_names.py`.

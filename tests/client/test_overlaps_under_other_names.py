@@ -11,7 +11,7 @@ from tests.client.test_overlaps import REPEATED, require
 from tests.client.test_shared_packets import link
 
 h604 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="H604: a hole can't be added later")
-listed = pytest.mark.parametrize("listed_taps", [(), ("east", "backup")])
+listed = pytest.mark.parametrize("listed_taps", [(), ("east",)])
 
 
 async def send(days, order, old=None, new=None):
@@ -86,7 +86,7 @@ def test_a_duplicate_is_not_refused_for_its_taps_early_copy(is_lost):
     """That copy's packets count with a fork as well, as those of any beginning under 100 do."""
 
     async def scenario(days):
-        days.listed_taps = "east", "west", "backup"
+        days.listed_taps = "east", "west"
         await days.send(wire.pcap(link()[:50]), tap="east")
         await days.send(wire.pcap(fork), tap="west")
         await days.send(wire.pcap(link()[:600]), tap="backup")
@@ -103,7 +103,39 @@ def test_a_duplicate_is_not_refused_for_a_file_that_has_gone():
         days.listed_taps = "east", "backup"
         await send(days, "copy new", new=link()[5000:])
         days.gone.add("2-0")
+        days.listed_taps = ()
         await send(days, "old")
         assert days.total == len(link()) + 1000
+
+    with_days(scenario)
+
+
+def test_a_duplicate_does_not_join_two_listed_taps():
+    async def scenario(days):
+        days.listed_taps = "east", "west"
+        for tap, own in ("east", east), ("west", east), ("west", west), ("backup", east), ("backup", west):
+            await days.send(wire.pcap(own), tap=tap)
+        await require(days, east + west)
+
+    east, west = link()[:6000], link()[3000:9000]
+    with_days(scenario)
+
+
+def test_two_taps_files_may_be_sent_again_from_one_backup():
+    async def scenario(days):
+        for tap, own in ("east", east), ("west", west), ("backup", east), ("backup", west):
+            await days.send(wire.pcap(own), tap=tap)
+        await require(days, east + west)
+
+    east, west = link()[:6000], link()[5980:]
+    with_days(scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H604: two listed taps are two observers")
+def test_a_copy_under_a_listed_name_hides_no_overlap():
+    async def scenario(days):
+        days.listed_taps = "east", "backup"
+        await send(days, "copy old new")
+        await require(days, link())
 
     with_days(scenario)

@@ -228,7 +228,7 @@ def _settle(
         Verdict(),
         set[tuple[int, int, Holes]](),
     )
-    duplicates = unnoted(offer, around)
+    duplicates = unnoted(offer, around, listed_taps)
     asking = {**counted, **duplicates, **receipts}
     if jobs := (yield from inquiry.collations(asking)):
         return Verdict(collations=jobs)
@@ -354,7 +354,7 @@ def judge_by_day(
         if name not in receipts and not _is_credited(segment, ledger, index)
     )
     verdict = Verdict(replace(ack, uncredited=tuple(uncredited)))
-    return Decision(verdict, receipts, relocations, tuple(unnoted(offer, around)))
+    return Decision(verdict, receipts, relocations, tuple(unnoted(offer, around, listed_taps)))
 
 
 def _is_credited(segment: Segment, ledger: Ledger, equal: int | None) -> bool:

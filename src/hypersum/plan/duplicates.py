@@ -3,7 +3,7 @@
 They have no receipt of their own, so a day notes them. The tap's later files can then leave out an overlap.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from hypersum.capture import holes
 from hypersum.capture.holes import Holes
@@ -14,14 +14,19 @@ from hypersum.plan.receipt import Common, Receipt
 from hypersum.plan.sharing import MayRepeat
 
 
-def unnoted(offer: Offer, around: Around) -> dict[str, Receipt]:
-    """Return, by day and as its own tap's, the receipts that have a file under another tap's name."""
+def unnoted(offer: Offer, around: Around, listed_taps: Collection[str]) -> dict[str, Receipt]:
+    """Return, by day and as its own tap's, the receipts that have a file under another tap's name.
+
+    A listed tap's file is its own observation, whoever sends it again.
+    """
     own, found = offer.segment, dict[str, Receipt]()
     for name, (day, ledger) in () if own.parent or offer.restored else around.items():
         if (index := ledger.index_of(own.key)) is None or (own.tap, own.key) in day.duplicates:
             continue
         equal = ledger.receipts[index]
-        if equal.tap != own.tap and not (equal.segment.separate or offer.separate or day.expired):
+        if equal.tap not in (own.tap, *listed_taps) and not (
+            equal.segment.separate or offer.separate or day.expired
+        ):
             found[name] = equal.credited_to(own.tap)
     return found
 

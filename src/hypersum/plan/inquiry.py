@@ -126,9 +126,10 @@ class Inquiry:
     def _collations(self, name: str, new: Receipt) -> Iterator[Collation]:
         (day, ledger), own = self._around[name], new.segment
         beside = [(day, ledger, self._unscreened(new, ledger))]
-        if copies := also_sent_by(own.tap, day, ledger):
-            beside.append((day, ledger, sorted(copies.intersection(ledger.at_same_time(new)))))
         is_copy = (at := ledger.index_of(own.key)) is not None and ledger.receipts[at].tap != own.tap
+        # Two duplicates may be two taps' files, from one backup.
+        if not is_copy and (copies := also_sent_by(own.tap, day, ledger)):
+            beside.append((day, ledger, sorted(copies.intersection(ledger.at_same_time(new)))))
         # A duplicate is compared with no relative, but its receipt has been.
         shared = dict(ledger.shared_with(own.key)) if is_copy else self._shared
         beside += left_elsewhere(own, name, self._around) if day.neighbours and not new.is_stray else ()
