@@ -27,7 +27,7 @@ Both files are read for the common time, and each packet gives a 64-bit hash. Wi
 | Guard | Against |
 | --- | --- |
 | Two different times, or eight frames that don't repeat nearby ([P421](bugs/P421.md)) | A rotation between a mirror's two copies, or within one tick of a flood that goes round its frames |
-| If times differ behind a mirror: more time in common than the median skew ([P702](bugs/P702.md)) | A rotation amid interleaved copies |
+| Within 1 ms: some common frame comes more often than those around it ([P703](bugs/P703.md)) | A rotation amid a mirror's interleaved copies |
 | Two different frames, or one that is no flood's | Threads that are dealt one flood frame at the same times |
 | It reaches a real beginning and a real end, but for strays | A quiet interface whose only packets in that time are broadcasts |
 | Eight different frames, if it begins only an append | The same, in a followed file |

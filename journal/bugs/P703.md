@@ -4,5 +4,6 @@
 - **How it showed:** A mirror gave each packet on two ports, 2 µs apart. The generated files were as one writer's with a card's own stamps, whose two queues are each emptied every 250 µs. Of five places of one rotation, two had the second file refused whole because it "shares packets", two lost 18 and 20 packets with no message, and one was exact. It takes no restart and no fault. A real tcpdump with the kernel's stamps was only a few microseconds out of order, which gave just [P702](P702.md).
 - **Promise:** Each packet counts exactly once, and packets that a mirror repeats count each time (docs/captures.md).
 - **Cause:** The first file ends with one queue's batch, and the second begins with the other's copies of it. If nearly all have pairs, `Matching` in `plan/matching.py` takes them for a restart's overlap. Otherwise `are_shared` finds its eight frames. Neither asks whether those packets come only once in each file, while all around them come twice.
-- **Suggested fix:** Where the common time is under `DISORDER_US`, compare how often the frames come in both files together with how often their neighbours come in one. A real overlap has them more often.
-- **Test:** `tests/finds/core/p703_a_rotation_behind_two_queues_is_refused.py` is expected to fail.
+- **Fix:** Two files with at most 1 ms in common are a rotation if each frame that both have comes no more often in all than the median frame around it (`are_parted_copies`).
+- **Cost:** Behind a mirror, an overlap that brief counts twice if the writers have between them dropped half of each common packet's copies. Files that are further out of order, or a mirror that repeats under half of the packets, are judged as before.
+- **Test:** `test_a_rotation_behind_a_mirror_with_two_queues_loses_none` in `tests/client/test_rotating_writers.py`.

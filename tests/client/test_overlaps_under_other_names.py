@@ -86,10 +86,11 @@ def test_a_duplicate_is_not_refused_for_its_taps_early_copy(is_lost):
     """That copy's packets count with a fork as well, as those of any beginning under 100 do."""
 
     async def scenario(days):
-        days.listed_taps = "east", "west"
+        days.listed_taps = "east", "west", "backup"
         await days.send(wire.pcap(link()[:50]), tap="east")
         await days.send(wire.pcap(fork), tap="west")
         await days.send(wire.pcap(link()[:600]), tap="backup")
+        days.listed_taps = "east", "west"
         days.gone |= {"1-0"} if is_lost else set()
         await days.send(wire.pcap(link()[:600]), tap="east")
         await require(days, link()[:600] + fork)

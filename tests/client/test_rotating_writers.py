@@ -80,9 +80,7 @@ def test_a_rotation_behind_such_a_mirror_loses_nothing(step_us, copies):
         ("a-11 b-5 b-3 c0", "c0 b2 c5"),
         ("a-3 b-3 c-2 d-1 b0", "c0 d1 c2 d2"),
         ("a-8 b-5 c1", "c0 c1"),
-        pytest.param(
-            "a-4 b0 c1", "b0 c1 d2", marks=pytest.mark.xfail(strict=True, reason="P702: as two slices")
-        ),
+        ("a-4 b0 c1", "b0 c1 d2"),
     ],
 )
 def test_a_rotation_amid_a_mirrors_interleaved_copies_loses_none(before, after, order):
@@ -101,6 +99,16 @@ def test_a_rotation_amid_a_mirrors_interleaved_copies_loses_none(before, after, 
     )
     first, second = copies(packets[:100], -3020) + first, second + copies(packets[200:], 20)
     count_as([first, second][::order], first + second)
+
+
+@either_order
+@pytest.mark.parametrize("cut", [2000, 2010, 2025, 2040, 2077])
+def test_a_rotation_behind_a_mirror_with_two_queues_loses_none(cut, order):
+    """Each queue is emptied every 250 µs."""
+    copies = ((one, port) for port in (0, 1) for one in later(numbered(2000, 5), 2 * port))
+    turns = sorted(((one.time_us + 125 * port) // 250 * 2 - port, one) for one, port in copies)
+    packets = [one for _, one in turns]
+    count_as([packets[:cut], packets[cut:]][::order], packets)
 
 
 def test_two_restarts_with_a_short_file_between_them_count_once():

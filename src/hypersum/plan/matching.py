@@ -320,17 +320,6 @@ class Matching:
             return self._pairs < FEED or bool(gaps)
         return self._writers == Writers.BESIDE and _frames(ours) < min(FEED, ENOUGH_MARKS * (1 + gaps))
 
-    def _may_be_copies(self) -> bool:
-        """Whether they are behind a mirror, and share no more time than their skew, as at a rotation."""
-        ours, theirs = (one["time_us"] for one in self._first_pairs)
-        skews_us, common_us = (
-            abs(ours - theirs),
-            min(ours.max(), theirs.max()) - max(ours.min(), theirs.min()),
-        )
-        if self._writers == Writers.RESTARTED or not skews_us.any() or common_us > _median(skews_us):
-            return False
-        return any(_frames(own) < SHARE * len(own) for own in (one.rare(one.timely) for one in self._sides))
-
     def _begins_a_file(self) -> bool:
         """An earlier append of the other may have ended with that file's first packet."""
         return any(not side.first and side.unpaired()[0] <= 1 for side in self._sides)
@@ -357,7 +346,7 @@ class Matching:
     def is_telling(self) -> bool:
         """Whether the pairs are more than a mirror's duplicates, a flood, keepalives or two links give."""
         ours, theirs = self._first_pairs
-        if self._may_be_two_links() or self._may_be_copies():
+        if self._may_be_two_links():
             return False
         if len(ours) == 1:
             return self.is_one_packet() and self._is_one_enough()
@@ -436,6 +425,18 @@ def are_shared(ours: Prints, theirs: Prints, *, writers: Writers, begin_alike: b
     own, its = _in_both(_rare(ours, ours["frame"]), _rare(theirs, theirs["frame"]))
     moved = np.count_nonzero(own["rank"] == its["rank"])
     return bool(moved >= max(ENOUGH_MARKS, SHARE * min(len(np.unique(one["frame"])) for one in sides)))
+
+
+def are_parted_copies(ours: Prints, theirs: Prints) -> bool:
+    """Whether the frames that both have come no more often in all than a mirror gives those around them.
+
+    So it is where a rotation has parted their copies. An overlap has them more often.
+    """
+    frames, counts = np.unique(np.concatenate([ours["frame"], theirs["frame"]]), return_counts=True)
+    is_common = np.isin(frames, np.intersect1d(ours["frame"], theirs["frame"]))
+    if is_common.all() or not is_common.any():
+        return False
+    return bool((counts[is_common] <= min(BURST, _median(counts[~is_common]))).all())
 
 
 def share_a_stray(ours: Prints, theirs: Prints, own_us: Span, other_us: Span) -> bool:

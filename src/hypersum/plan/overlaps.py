@@ -56,7 +56,7 @@ class Collated(Struct, frozen=True):
     was_known: bool  # Whether the two files were known to overlap.
     common: Common | None = None
     is_shared: bool = False  # They have packets in common that can't be left out.
-    is_apart: bool = False  # All their common time was read, and no header is in both.
+    is_apart: bool = False  # All their common time was read, and no header is in both but a mirror's.
     writers: Writers = Writers.UNKNOWN  # What was known of them.
     is_doubtful: bool = False  # They match, but so briefly that their tap's other files have a say.
     ends: tuple[int, ...] = ()  # If the other has gone: the upload's packets that are its first or last.

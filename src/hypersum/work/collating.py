@@ -15,8 +15,8 @@ from hypersum.capture.holes import Holes, joined
 from hypersum.capture.prints import PRINT
 from hypersum.capture.sample import NEVER_US, US, End, Query
 from hypersum.errors import NotFound
-from hypersum.plan.matching import Matching, Side, alignment, are_shared, share_a_stray
-from hypersum.plan.overlaps import Collated, Collation, known_between, paired_elsewhere
+from hypersum.plan.matching import Matching, Side, alignment, are_parted_copies, are_shared, share_a_stray
+from hypersum.plan.overlaps import DISORDER_US, Collated, Collation, known_between, paired_elsewhere
 from hypersum.plan.receipt import Common, Segment
 from hypersum.plan.sharing import Doubtful, MayRepeat, refusal
 from hypersum.plan.spans import DAY_US, HOUR_US, Span, meet, of_seconds, times_us
@@ -173,6 +173,9 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
     if not (readers := await begin((max(0, first_us - margin_us), last_us + margin_us))):
         return replace(nothing, is_apart=True)
     own, other = readers
+    may_be_rotation = last_us - first_us <= DISORDER_US and not job.known and job.writers != Writers.RESTARTED
+    if may_be_rotation and await asyncio.to_thread(are_parted_copies, own.timely, other.timely):
+        return replace(nothing, is_apart=True)
     ours, theirs = (
         one[(first_us <= one["time_us"]) & (one["time_us"] <= last_us)] for one in (own.timely, other.timely)
     )
