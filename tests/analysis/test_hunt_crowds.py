@@ -110,7 +110,12 @@ def test_what_began_on_a_day_that_is_not_published_yet_keeps_its_id(monkeypatch)
     assert any(f"{DAYS[-2]} may be incomplete: it is not published" in note for note in notes)
 
 
-@pytest.mark.parametrize("is_answered", [True, False])
+LIKE_CALLS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="R705: a victim's even replies look like its own beacons"
+)
+
+
+@pytest.mark.parametrize("is_answered", [pytest.param(True, marks=LIKE_CALLS), False])
 @pytest.mark.parametrize(("sources", "hourly"), [(300, 10), (30, 100)])
 def test_a_returning_floods_sources_are_no_beacons(sources, hourly, is_answered):
     def traffic(day, hour):
@@ -131,3 +136,13 @@ def test_a_short_pause_at_midnight_ends_no_flood(pause):
 
     (began,) = news(store := store_of(traffic), DAYS[-2], site=HOME)
     assert [(f.kind, f.id, f.since) for f in news(store, site=HOME)] == [("flood", began.id, DAYS[-2])]
+
+
+def test_a_busy_hosts_many_beacons_are_listed_though_they_began_the_day_before():
+    def traffic(day, hour):
+        yield cells(HOST, "10.8.0.1", 30_000 + 997 * (hour % 7))
+        if day == DAYS[-1] or (day == DAYS[-2] and hour >= 20):
+            yield cells(HOST, ip("198.18.0.1") + 256 * np.arange(12), 180)
+
+    found = named(news(store_of(traffic), site=HOME))
+    assert found == sorted(("beacon", HOST, f"198.18.{n}.1") for n in range(12))

@@ -175,7 +175,7 @@ def _repeated(scans: Sequence[Event], beacons: Sequence[Event]) -> list[Event]:
 def _beacons(events: Sequence[Event], causes: Sequence[Event]) -> list[Event]:
     """Drop each crowd of even links to or from a host or a prefix, in the hours of its flood or its scan.
 
-    One that has come back from the day before is no rise, and so has no such cause.
+    A flood that has come back from the day before is no rise. Its victim was new, so it was listed then.
     """
     busy, crowds = defaultdict[Hashable, set[int]](set), defaultdict[Hashable, list[Event]](list)
     for cause in causes:  # It may be too faint to stand out in its first hour and its last.
@@ -187,8 +187,7 @@ def _beacons(events: Sequence[Event], causes: Sequence[Event]) -> list[Event]:
     dropped = {event for crowd in crowds.values() if len(crowd) > KNOWN_CALLERS for event in crowd}
     returned = defaultdict[Hashable, list[Event]](list)
     for event in filter(attrgetter("run"), events):
-        returned[event.address, None].append(event)
-        returned[None, event.peer].append(event)
+        returned[event.peer].append(event)
     dropped.update(*filter(_is_flood_sized, returned.values()))
     return [event for event in events if event not in dropped]
 
