@@ -7,6 +7,7 @@ from unittest.mock import patch
 import pytest
 
 from hypersum.errors import HypersumError, Unavailable
+from hypersum.node.disk_memory import DiskMemory
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.store.blob_names import JOURNAL
@@ -90,6 +91,29 @@ def test_a_term_whose_batches_are_all_lost_is_missed_though_an_old_catalog_has_p
         await asyncio.sleep(100)
         await cluster.send(FILES[1])
         await fork.halt()
+        await is_whole_or_marked(cluster, 2)
+
+    simulate(scenario(), 0)
+
+
+UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="O761: only heartbeats tell of it")
+
+
+@pytest.mark.parametrize("lasts_s", [pytest.param(0, marks=UNTOLD), 2])
+def test_a_last_batch_that_is_lost_from_every_disk_is_missed(lasts_s):
+    async def scenario():
+        cluster = await started()
+        cluster.judge.require = lambda *_: None
+        await cluster.send(FILES[0])
+        await asyncio.sleep(10)
+        before = journal(cluster)
+        with patch.object(DiskMemory, "note") if not lasts_s else nullcontext():  # No heartbeat comes.
+            await cluster.send(FILES[1])
+            await asyncio.sleep(lasts_s)
+            await stop(cluster, cluster.members, 5)
+        cluster.lose_everywhere(*journal(cluster) - before)
+        lose_catalog(cluster)
+        await start(cluster, cluster.members)
         await is_whole_or_marked(cluster, 2)
 
     simulate(scenario(), 0)

@@ -3,6 +3,7 @@
 import itertools
 import shutil
 from datetime import date, timedelta
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -11,7 +12,10 @@ from hypersum.archive.copying import all_sound, copy_days
 from hypersum.archive.reading import Archive
 from hypersum.build import build
 from hypersum.errors import HypersumError, NotFound
+from hypersum.node.label import read_label
 from hypersum.protocol import api
+from hypersum.store.catalog import HEAD
+from hypersum.store.commits import decode_head
 from tests.client.commands import Traffic, cells_of, run, wait_for, write
 from tests.site.archives import Site, view
 
@@ -335,7 +339,10 @@ def test_a_restores_doubt_reaches_the_archive_and_outlasts_taking_an_older_copy_
         site.archive(day, place)
     site.expire(expired, place)
     run("cluster", "backup", tmp_path / "backup", "--store", site.store)
+    backed_up = decode_head(site.call(api.Backup())[HEAD]).commit
     site.send(deleted, 2)
+    disk = Path(site.cluster.nodes[0].dir), site.cluster.config.name
+    wait_for(lambda: read_label(*disk).journalled > backed_up, "the heartbeat that tells of it (O761)")
     site.restart(lose_the_records)
     run("cluster", "restore", tmp_path / "backup", "--without", 1, "--store", site.store)
     site.call(api.Delete(deleted))
