@@ -33,7 +33,7 @@ A list of exceptions fails towards a wrong answer, since an unknown word gets th
 | Numbers that fit their addresses as sizes are refused, unless their heading names what they are | Only under `size` or the like |
 
 No rule can tell `deny,10.0.0.5,10.0.0.9` from `lab,10.0.0.5,10.0.0.9` under `ip_from,ip_to`, so both are refused.
-`tests/analysis/test_list_rules.py` holds generated lines and tables to these rules. It found that a title between spaces passed for headings.
+A test, which went when [a grammar](list-grammar.md) replaced these rules, held generated lines and tables to them. It found that a title between spaces passed for headings.
 
 The rules for ranges and for lengths each have a file, which judges a pair or a column from one summary of its rows. Reading 40,000 generated tables
 before and after that change showed one new wrong answer before it landed: a chosen column without a heading became ranges, as in R80. It is refused.

@@ -490,3 +490,19 @@ All but the last three rows belong to [K9](bugs/K9.md). Those tests were wrong, 
 | The scripts of H602, H605, H607, O526, O529, O621, O622, P522, P523, P526, P528, P621 to P623, R523, R530 and R605 gave way to tests | Each test has its script's case, but only those of O526 and O621 use real nodes, and O622's doesn't run the old sender. The old scripts of P522 to P528, R523 and R530 still pass |
 
 One new test depended on the order. `test_a_stray_packet_signs_no_day_off` sends a file three days after its own day, which was the next test's day on the same cluster. `past_day` now leaves each test four days.
+
+## The changes for 0.9.0
+
+A reader who wrote none of them checked every change to an existing test since 33942b14. Nothing in `faults/` changed. Changes that only add cases or assertions, take off an expected failure, or follow a name are left out.
+
+| Change | Verdict |
+| --- | --- |
+| `test_another_taps_copy_hides_no_overlap` passed over any refusal | Weaker, since a needless refusal of the copy passed. Only the order that is expected to fail may be refused now |
+| `test_nor_does_it_go_through_many_files_under_two_names` pauses its link at each rotation | It follows a changed promise: the old files are refused at the sixth ([J501](bugs/J501.md)). Both limits stand, and two new tests hold the old kind of files to the new limit |
+| The other watcher starts in `test_a_reboot_makes_no_watcher_wait…` | The old test was wrong, since it asserted [T708](bugs/T708.md). Its history is now a test that demands the hold, and then the sign-off |
+| Two tests of mending poll through `is_mended` | As strict. They relied on [O701](bugs/O701.md)'s false success, and accept only the error that replaced it. The later assertions stand |
+| The expected failures of H505, H606, J301, J305, O421, O624, P525, R623, R624 and T142 | Each old case now passes, with the same assertion or a stricter one. Most have a narrower expected failure beside them |
+| `Days.send` passes an acknowledgement's runs on | A watcher does so too. No expectation changed |
+| `test_screening_changes_no_decision` expects no refusal in its new case of one tap | The old case is unchanged, and each decision is compared in both |
+| `test_a_restores_doubt_reaches_the_archive…` waits until the node's label knows of the last upload | It failed in two of five runs, since it raced with a heartbeat. Its assertions stand. The race is a bug, [O761](bugs/O761.md), with an expected failure of its own. This reader made that change |
+| The scripts of H601, H603, H604, H702, O623, O701 to O710, P701, P702, R701 to R706 and T701 to T708 gave way to tests, as those of O624, P521, P524, P525 and R531 had | Each test has its script's case. T703's is an expected failure. Only those of O623, O701, O704 to O707, O710, T705 and T707 use real nodes, and H603's brings the lost file back without an upload |

@@ -665,4 +665,4 @@ An independent tester's load and checker ran four times for 270 s, with seeds 70
 After [J312](bugs/J312.md)'s third fix, seeds 700 and 702 ran once more for 270 s, each with seven nodes on four cores and tmpfs. They made 32 faults, and showed no lost data and no wrong cell.
 
 - Seed 702 passed, and none of its requests took over 41 s.
-- Seed 700 **failed,** since a restarted writer's sound file was refused. That looks like [P624](bugs/P624.md), but the overlap before it had lasted only five minutes. Its longest read of bytes took 67 s.
+- Seed 700 **failed,** since a restarted writer's sound file was refused. That is [L701](bugs/L701.md). Its longest read of bytes took 67 s.

@@ -1,6 +1,6 @@
 # C110: a quota that was lowered alike on every node had published captures deleted early
 
-- **Found by** a review of the fix to [C51](C51.md), and shown by its fixer.
+- **Found by** a review of the fix to [C51](C51.md), and shown by the developer who fixed it.
 - **How it showed:** Three nodes were started again with a quota just above what they held. The oldest day's captures went within a minute. A quota that was only a tenth lower than before did the same.
 - **Cause:** A quota that every node had was taken as meant, and a disk counted as shrunk only if it had lost a fifth of its room.
 - **Fix:** Nodes report their quotas, and nothing goes early while one is below what its disk has been able to hold (`control/capacities.py`). An operator says that it is meant by lowering `keep_captures_s` too, by any amount, afterwards or up to a day before. That is already the setting which gives captures up.

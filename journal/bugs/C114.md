@@ -1,6 +1,6 @@
 # C114: another program's files, on a disk that most nodes share, had published captures deleted early
 
-- **Found by** an independent tester of the cluster's core, as a lead, and shown by its fixer.
+- **Found by** an independent tester of the cluster's core, as a lead, and shown by the developer who fixed it.
 - **How it showed:** Three of four nodes shared a file system, which another program filled. The oldest day's captures went.
 - **Cause:** [A disk that has lost its room](C35.md) is known by comparing it with most others, and those were the same disk.
 - **Fix:** A node that shares its file system is compared with the best (`control/capacities.py`).

@@ -1,6 +1,6 @@
 # C115: publications that kept coming kept room from being made for a file
 
-- **Found by** an independent tester of the cluster's core, as a lead, and shown by its fixer.
+- **Found by** an independent tester of the cluster's core, as a lead, and shown by the developer who fixed it.
 - **How it showed:** Some day was published about every 11 s. A file waited for room for over 90 s, and its `send` timed out.
 - **Cause:** Captures go only after 10 s without a round or a replaced snapshot. Since [C81](C81.md) background rounds rest for that, but those that somebody awaits did not.
 - **Fix:** While room is being made for a file, no round starts within 30 s of the last one's end, unless it mends a matrix (`control/rounds.py`).

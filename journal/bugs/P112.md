@@ -5,4 +5,6 @@
 - **Cause:** `_looks_alike` in `work/old_copies.py` refuses any file that the same tap began during an old pcapng that is no longer kept. A clock that starts in 1970 passes the same seconds at every boot.
 - **Fix:** In 1970 a shared second is no evidence, and [the cells](J10.md) decide, unless the upload is shorter and that day has no matrix. Two files with no other day in common, of which the upload has under 100 packets in 1970, aren't compared at all.
 - **Cost:** A part from the middle of such an old file, which begins in 1970 and goes on beyond its end, counts again, as it does beside a kept file.
-- **Test:** `test_the_next_boot_of_a_tap_whose_clock_starts_in_1970_is_taken` and `test_boots_that_share_only_1970_are_not_compared`, in `tests/releases/test_old_copies.py`.
+- **Test:** `test_the_next_boot_of_a_tap_whose_clock_starts_in_1970_is_taken_on_its_senders_word`, in `tests/releases/test_old_copies.py`.
+
+[One rule for shared packets](../shared-packets.md) has since replaced this fix, and the test follows that rule.

@@ -5,4 +5,6 @@
 - **Cause:** The longer original has packets in 1970, so it is no clash, as in [P110](P110.md). `find_clash` in `plan/dated_copies.py` clears `is_all` since it shares more than the clash does, and `Clash.refusal` takes that for a deletion.
 - **Fix:** That of [P110](P110.md). The longer original is now the clash.
 - **Cost:** As for P110.
-- **Test:** `test_a_clock_that_falls_back_to_1970_does_not_hide_the_cut`, in `tests/client/test_copy_histories.py`.
+- **Test:** `test_a_clock_that_falls_back_to_1970_does_not_hide_a_copy`, in `tests/client/test_copy_histories.py`.
+
+[One rule for shared packets](../shared-packets.md) has since replaced this fix, and the test follows that rule.

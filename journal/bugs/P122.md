@@ -5,4 +5,6 @@
 - **Cause:** `_safe_cut` in `work/rewritten_copies.py` adds up the fingerprints over all hours, and a fingerprint has only cells. So any 300 packets of steady traffic pass for the first 300, as they do in a mirror tunnel's capture, which has one cell.
 - **Fix:** A cut must also be just as long as the longest of the relatives, and end with the same 100 packets as that one.
 - **Cost:** No cut is advised once that relative has gone, or after a deletion.
-- **Test:** `test_steady_traffic_does_not_pass_for_the_packets_that_a_cut_drops`, in `tests/client/test_copy_histories.py`, and its random histories with one cell.
+- **Test:** `test_a_copy_of_steady_traffic_is_refused`, in `tests/client/test_copy_histories.py`, and its random histories with one cell.
+
+[One rule for shared packets](../shared-packets.md) has since replaced this fix, and the test follows that rule.

@@ -5,4 +5,6 @@
 - **Cause:** The advice took the other file's length, though only 100 packets had been compared, or none if that file had gone.
 - **Fix:** `_safe_cut` in `work/rewritten_copies.py` adds up what the days have added of the upload's relatives. It advises a cut only if the upload's first so many packets have the same fingerprint. The advice to delete days now says that all their files are needed.
 - **Cost:** One piece of a refused upload is counted again. A verdict has `added` in place of `partial` and `dated`.
-- **Test:** `test_a_cut_is_advised_only_if_all_that_it_drops_has_been_counted`, in `tests/client/test_copy_histories.py`.
+- **Test:** `test_a_longer_copy_is_refused`, in `tests/client/test_copy_histories.py`.
+
+[One rule for shared packets](../shared-packets.md) has since replaced this fix, and the test follows that rule.

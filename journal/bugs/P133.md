@@ -5,4 +5,6 @@
 - **Cause:** `Ledger.relatives` judged each append by its own census. The later one had nothing to rewrite, so it was left out of the cut.
 - **Fix:** All the appends of a relative's capture are relatives too.
 - **Cost:** None for a capture with nothing to rewrite.
-- **Test:** `test_a_cut_covers_later_appends_that_have_nothing_to_rewrite`, in `tests/client/test_copy_histories.py`.
+- **Test:** `test_a_copy_is_refused_though_later_appends_have_nothing_to_rewrite`, in `tests/client/test_copy_histories.py`.
+
+[One rule for shared packets](../shared-packets.md) has since replaced this fix, and the test follows that rule.

@@ -11,4 +11,4 @@ Rank 2, loss and wrong answer. It is a case that the fix of [O181](O181.md) leav
 - **Cause:** Both are in `plan/admission.py`. An upload isn't compared with a day that has an equal receipt, so `_trusted_beginnings` doesn't find the 200 there. And `_is_redated` judges a beginning only if it ends just where the day's new packets begin, which is now at 250.
 - **Fix:** `_redated` puts the same question to the whole files that the day has taken since, as to the upload. The receipt of the 250 shows that the day has another number of the first 200 packets than today's rule gives it. The change only adds refusals, and for a sound file the two numbers are equal.
 - **Cost:** Such a file is refused, at any length that crosses midnight, until its other day is deleted too. The cases that O181 leaves open remain, and so does a file that grew by appends, or after a copy that parts from it had added some of its new packets.
-- **Test:** `test_a_file_that_has_grown_since_fills_just_one_day_only_if_it_is_sound`, in `tests/client/test_misdated_by_rule_2.py`. The tester's script passes plain, with `--first --longer` and with `--control`.
+- **Test:** `test_a_file_that_has_grown_since_fills_just_one_day_only_if_it_is_known_to_be_sound`, in `tests/client/test_misdated_by_rule_2.py`. The tester's script passes plain, with `--first --longer` and with `--control`.

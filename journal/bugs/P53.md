@@ -5,4 +5,6 @@
 - **Cause:** `CellEvidence._begins_with` in `work/old_cells.py` counts the new file again with no prefix, which `Pieces.count` allows. A folder's `Crew.count` in `work/crew.py` asserts that there is one.
 - **Fix:** With no prefix, a folder counts the file and drops the leaves, as a cluster does.
 - **Cost:** None.
-- **Test:** `test_a_folder_takes_a_longer_file_that_began_with_one_that_has_gone`, in `tests/releases/test_old_copies.py`.
+- **Test:** `test_a_folder_takes_a_file_of_the_time_of_one_that_has_gone_if_it_is_separate`, in `tests/releases/test_old_copies.py`.
+
+[One rule for shared packets](../shared-packets.md) has since replaced this fix, and the test follows that rule.

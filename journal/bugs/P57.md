@@ -6,3 +6,5 @@
 - **Fix:** A family is found by the head of either form.
 - **Cost:** None.
 - **Test:** `test_a_short_rewritten_copy_goes_to_the_tap_that_went_on_from_it`, in `tests/build/test_copies.py`.
+
+[One rule for shared packets](../shared-packets.md) has since replaced this fix, and its test has gone with it.

@@ -5,4 +5,4 @@
 - Cause: It inherited locks without the threads that held them.
 - Fix: The readers' locks are `forks.Lock`, which is free in a child, and so is the count of free cores.
 - Cost: None.
-- Test: `test_children_get_a_tap_s_own_hours_though_a_thread_was_adding_one_up` in `tests/exports/test_forks.py`.
+- Test: `test_children_get_a_tap_s_own_hours_once_a_thread_has_added_one_up` in `tests/exports/test_forks.py`.

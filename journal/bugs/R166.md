@@ -5,4 +5,4 @@
 - **Cause:** `forks.py` registers `RLock.acquire` to run before a fork. A signal interrupts it, Python ignores what such a hook raises, and the fork goes ahead without the lock. The child only releases the locks, so one that another thread held stays locked.
 - **Fix:** A fork waits for no lock any more ([R173](R173.md)). The lock for a scan's cells is made anew in the child.
 - **Cost:** A fork still waits for threads that have used TLS and are already ending, which takes only as long as their exit. Python ignores Ctrl-C in that moment, as in any hook of a fork, but no lock is left held.
-- **Test:** `test_a_thread_that_waits_holds_up_neither_other_threads_nor_a_fork` and `test_a_child_scans_though_a_thread_held_a_scan_s_cells` in `tests/exports/test_forks.py`.
+- **Test:** `test_a_thread_that_waits_holds_up_neither_other_threads_nor_a_fork` and `test_a_child_raises_if_a_thread_held_a_scan_s_cells` in `tests/exports/test_forks.py`.

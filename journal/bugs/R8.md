@@ -5,4 +5,4 @@
 - Cause: That of [R17](R17.md).
 - Fix: That of R17.
 - Cost: None.
-- Test: `test_children_get_a_tap_s_own_hours_though_a_thread_was_adding_one_up` in `tests/exports/test_forks.py`.
+- Test: `test_children_get_a_tap_s_own_hours_once_a_thread_has_added_one_up` in `tests/exports/test_forks.py`.

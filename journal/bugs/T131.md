@@ -1,6 +1,6 @@
 # T131: a watcher signed a tap off when its folder was a mount point that had lost its disk
 
-- **Found by** a fixer, looking for the mistake of [T122](T122.md) elsewhere.
+- **Found by** a developer, looking for the mistake of [T122](T122.md) elsewhere.
 - **How it showed:** A half-copied file on the disk held the sign-off. The disk was unmounted, or wasn't mounted after a restart, and the day was signed off without that file.
 - **Cause:** A mount point without its disk is an empty folder, and an empty folder holds nothing.
 - **Fix:** The notes keep the mount points under which each tap's files came, and the last day on which they did. While one isn't mounted, it holds that tap's days up to that one, and is named.

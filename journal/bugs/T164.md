@@ -5,4 +5,4 @@
 - **Cause:** In `client/series.py`, `_TIME_WORD` takes `mon` for Monday, and the end of `team0` or `stream0` for "am", so their digits join a time. `_NUMBER` drops two digits before a letter. `_pattern_of` also gives one pattern for `eth0.100` and `eth0.200`, and in dumpcap's names for `eth10` and `eth11`, or `ens192` and `ens224`.
 - **Fix:** The rule of [T190](T190.md) is turned round. Only a whole timestamp or a rotator's counter is left out of a name, and every other digit and word is the writer's own.
 - **Cost:** That of T190.
-- **Test:** `test_on_nfs_a_day_waits_until_each_writer_has_rotated`, in `tests/client/test_shared_folder.py`.
+- **Test:** `test_on_nfs_a_day_waits_until_each_writer_has_rotated_whatever_its_names`, in `tests/client/test_shared_folder.py`.

@@ -6,3 +6,5 @@
 - **Fix:** An owed file that goes between two looks over three seconds apart stands for its unseen successors, and sending it through a descriptor doesn't settle it. A number that dumpcap's names lack holds its days too (`client/gaps.py`). See [debts](../debts.md).
 - **Cost:** A day needs `send --done` if the ring dropped only the file that was still sent. Files with no numbers that come and go while nothing is owed can't be known of.
 - **Test:** `test_a_ring_that_turns_while_the_watcher_is_held_up_holds_its_day`, `test_a_file_that_goes_while_its_upload_waits_holds_its_day` and `test_a_number_that_dumpcaps_names_lack_holds_its_day_until_it_comes`, in `tests/client/test_lost_files.py`.
+
+[Packets' times](../writers-by-time.md) have since replaced this rule and its tests. `tests/client/test_unseen_files.py` tests that readers are told of lost files.

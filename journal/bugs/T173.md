@@ -6,3 +6,5 @@
 - **Fix:** A file fills a gap only if it also comes before the file after the gap, in the order of [T172](T172.md).
 - **Cost:** None.
 - **Test:** `test_a_later_run_of_dumpcap_fills_no_gap_of_an_earlier_one` in `tests/client/test_lost_files.py`.
+
+[Packets' times](../writers-by-time.md) have since replaced this rule and its tests. `tests/client/test_unseen_files.py` tests that readers are told of lost files.

@@ -7,3 +7,5 @@
 - **Since then:** Files without packets still went by their modification times, and held the day if two runs' names were within an hour. The stretches of [T200](T200.md) end that.
 - **Cost:** None.
 - **Test:** `test_two_runs_of_dumpcap_that_come_in_the_order_of_their_names_have_no_gap` and `test_two_runs_of_empty_files_that_come_in_the_order_of_their_names_have_no_gap`, in `tests/client/test_lost_files.py`.
+
+[Packets' times](../writers-by-time.md) have since replaced this rule and its tests. `tests/client/test_unseen_files.py` tests that readers are told of lost files.

@@ -6,3 +6,5 @@
 - **Fix:** The time without a look is counted from the start of one scan to the end of the next.
 - **Cost:** Both scans' own time counts towards the three seconds.
 - **Test:** `test_a_ring_that_turns_inside_a_scan_holds_its_day` in `tests/client/test_lost_files.py`.
+
+[Packets' times](../writers-by-time.md) have since replaced this rule and its tests. `tests/client/test_unseen_files.py` tests that readers are told of lost files.

@@ -7,3 +7,5 @@
   The latest 200 files are kept apart. Joining each at once let a file of the next run continue an earlier one if it came before its own file 1, and that could not be undone.
 - **Cost:** A small entry in the notes for each of those files, and one for each start of dumpcap and each gap, which stays. The watcher now names the last number of a gap, and not the first.
 - **Test:** `test_a_gap_is_found_though_the_next_runs_files_come_first` and `test_whole_runs_have_no_gap_in_any_order_and_one_that_lacks_a_file_has`, in `tests/client/test_lost_files.py`. The tester's script, with the real dumpcap and rsync, passes.
+
+[Packets' times](../writers-by-time.md) have since replaced this rule and its tests. `tests/client/test_unseen_files.py` tests that readers are told of lost files.

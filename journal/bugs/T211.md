@@ -6,3 +6,5 @@
 - **Fix:** Once a file has been missed, only its name brings it back.
 - **Cost:** Such a file that is moved out of the folder must come back under its own name. If another writer's file gets the inode before the look that would miss it, that still passes for a renaming.
 - **Test:** `test_a_file_that_gets_the_inode_of_a_missed_one_does_not_stand_for_it`, in `tests/client/test_lost_files.py`.
+
+[Packets' times](../writers-by-time.md) have since replaced this rule and its tests. `tests/client/test_unseen_files.py` tests that readers are told of lost files.

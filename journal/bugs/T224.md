@@ -6,3 +6,5 @@
 - **Fix:** A series begins at the newest of its writer's files that are in the folder, sent or not.
 - **Cost:** One pass over the watched files' names when a writer is first seen.
 - **Test:** `test_numbers_count_from_the_newest_file_even_if_an_earlier_release_sent_it`, in `tests/client/test_lost_files.py`. The tester's script, with the real dumpcap and release 0.5.0, passes.
+
+[Packets' times](../writers-by-time.md) have since replaced this rule and its tests. `tests/client/test_unseen_files.py` tests that readers are told of lost files.

@@ -6,3 +6,5 @@
 - **Fix:** Files that have been set aside belong to no series.
 - **Cost:** None.
 - **Test:** `test_holed_files_are_no_series_of_dumpcaps_names`, in `tests/client/test_lost_files.py`.
+
+[Packets' times](../writers-by-time.md) have since replaced this rule and its tests. `tests/client/test_unseen_files.py` tests that readers are told of lost files.

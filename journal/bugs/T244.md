@@ -6,3 +6,5 @@
 - **Fix:** One second's files go by their first packets, or by their modification times if one has none.
 - **Cost:** None. In the model of [T220](T220.md), with such a start in half of the runs, the misses that 57bde9bf doesn't have fall from 39 to 9. Those that were looked at have three files in one second. If the first file that the watcher finds is of that second, a whole day can still be held: in 14 of 4,000 histories, where 57bde9bf holds 509.
 - **Test:** `test_a_gap_is_found_though_dumpcap_is_started_again_in_the_second_of_a_rotation`, in `tests/client/test_lost_files.py`.
+
+[Packets' times](../writers-by-time.md) have since replaced this rule and its tests. `tests/client/test_unseen_files.py` tests that readers are told of lost files.

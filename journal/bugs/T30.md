@@ -5,4 +5,4 @@
 - Cause: No read of the notes was guarded.
 - Fix: They are read once. Damaged ones are named, and replaced.
 - Cost: Files are sent again.
-- Test: `test_damaged_notes_are_named_and_replaced`, in `tests/client/test_watcher_troubles.py`.
+- Test: `test_damaged_notes_are_named_and_replaced_and_lose_no_hold`, in `tests/client/test_notes.py`.

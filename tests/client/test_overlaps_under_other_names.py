@@ -1,6 +1,6 @@
 """A tap's overlap counts once, even if another tap has sent a copy of one of the two files."""
 
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import pytest
 
@@ -39,7 +39,7 @@ async def send(days, order, old=None, new=None):
 def test_another_taps_copy_hides_no_overlap(order, listed_taps):
     async def scenario(days):
         days.listed_taps = listed_taps
-        with suppress(Refused):
+        with suppress(Refused) if order == "copy new old" else nullcontext():
             await send(days, order)
         await require(days, link())
 

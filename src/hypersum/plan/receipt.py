@@ -63,7 +63,7 @@ class Parent(Struct, frozen=True, gc=False):
     # For each day that it has packets in, the identity at the end of its last segment there.
     days: tuple[tuple[str, bytes], ...]
     framing: bytes = b""  # What the file's headers said. Without it, the append has headers of its own.
-    runs: Runs = ()  # From the last acknowledgement. Releases before 0.8.1 gave none.
+    runs: Runs = ()  # From the last acknowledgement. Releases before 0.9.0 gave none.
 
 
 class OldDigest(Struct, frozen=True, gc=False):
