@@ -7,7 +7,7 @@ import pytest
 
 from tests.capture import wire
 from tests.client.copies import DAYS, with_days
-from tests.client.test_overlaps import HOUR_US, count_as, later, require
+from tests.client.test_overlaps import HOUR_US, US, count_as, later, require
 from tests.client.test_real_writers import numbered
 
 MIDNIGHT = 1500  # The first packet after it.
@@ -70,3 +70,11 @@ def test_an_early_copy_may_help_to_fill_a_deleted_day(seed, day, skew_us):
 def test_both_writers_rotate_at_midnight():
     new = later(PACKETS[1000:], 20)
     count_as([*files_of(20)[:2], new[:498], new[498:]], PACKETS)
+
+
+@pytest.mark.parametrize("early", [21, 24, 60])
+def test_a_file_may_grow_after_a_restart_that_follows_a_silence(early):
+    """The old file's packets around midnight pass for strays."""
+    packets = later(numbered(1300, US), 12 * HOUR_US - 620 * US)
+    before, after = later(packets[:600], -4 * HOUR_US), packets[600:]
+    count_as([before + after[:24], after[11:early], after[11:]], before + after)

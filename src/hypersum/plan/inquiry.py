@@ -108,6 +108,12 @@ class Inquiry:
         for name, new in receipts.items():
             yield
             asked += self._collations(name, new)
+        # A run may begin in a day that has all its packets from an early copy.
+        read = {job.other.key for job in asked}
+        for name, new in ((name, new) for name, new in receipts.items() if read and not new.hours):
+            yield
+            whole = replace(new, hours=new.segment.census.hours)
+            asked += (job for job in self._collations(name, whole) if job.other.key in read)
         jobs, done = one_for_each(asked), self._collated
         unread = [job for job in jobs if not ((one := done.get(job.other.upload)) and one.answers(job))]
         keys = [job.other.key for job in unread]
