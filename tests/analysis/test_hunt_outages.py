@@ -90,3 +90,20 @@ def test_a_short_pause_at_midnight_ends_no_outage(what, pause):
     store = store_without(what, {*range(14, 36)} - pause)
     (began,) = news(store, FIRST, site=HOME)
     assert [(f.address, f.id, f.since) for f in news(store, SECOND, site=HOME)] == [(what, began.id, FIRST)]
+
+
+@pytest.mark.parametrize("off", [[-13], [-24 + 3], [46, 47]], ids=str)
+def test_a_taps_gap_on_an_earlier_day_hides_no_outage_behind_it(off):
+    store = Memory(tile_cells=2000)
+    for number, day in enumerate(WEEKDAYS, -2):
+        is_on = [24 * number + hour not in off for hour in HOURS]
+        is_up = [is_on[hour] and not (day == THIRD and 10 <= hour < 16) for hour in HOURS]
+        west, own, beside = (
+            cells("10.0.1.1", "10.0.0.5", 9000),
+            cells(HOST, "10.0.0.6", 500),
+            cells("10.7.0.1", "10.7.0.2", 4000),
+        )
+        hours = {hour: [west, *[own] * is_up[hour], *[beside] * is_on[hour]] for hour in HOURS}
+        east = tuple(500 * up + 4000 * on for up, on in zip(is_up, is_on, strict=True))
+        store.publish(day, hours, {"west": TapHours((9000,) * 24, 1), "east": TapHours(east, 1)})
+    assert [(f.address, f.hours) for f in news(store, THIRD, site=HOME)] == [(HOST, [*range(10, 16)])]

@@ -46,6 +46,7 @@ class Day(Struct, frozen=True, array_like=True):
     age: int  # In days before the hunted one.
     is_weekend: bool
     heard: Hours  # The others were not captured, or may still grow, so they say nothing of what is usual.
+    patchy: Hours = ()  # In these some tap saw far less than on like days, so a host may have gone unseen.
 
 
 class Frame(Struct, frozen=True, dict=True):
@@ -64,6 +65,11 @@ class Frame(Struct, frozen=True, dict=True):
     def heard(self) -> Marks:
         """[day, hour, 1]"""
         return np.array([np.isin(HOURS, day.heard) for day in self.days])[:, :, None]
+
+    @cached
+    def patchy(self) -> Marks:
+        """[day, hour, 1]"""
+        return np.array([np.isin(HOURS, day.patchy) for day in self.days])[:, :, None]
 
     def like(self, day: int, others: Iterable[int]) -> list[int]:
         """Return those of the other days that are working days, or weekend days, as this one is."""

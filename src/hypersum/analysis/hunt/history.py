@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Sequence
 from dataclasses import dataclass
 from datetime import date
-from itertools import chain
+from itertools import chain, product
 from statistics import median_high
 from typing import TypeVar
 
@@ -12,8 +12,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from hypersum.analysis.addresses import Addresses, Words
-from hypersum.analysis.hunt.events import FEW_LINKS, Day, Event, Frame, with_busiest_peer
-from hypersum.analysis.hunt.ordinary import STRAY_SHARE, hourly_packets
+from hypersum.analysis.hunt.events import FEW_LINKS, Day, Event, Frame, hours_of, with_busiest_peer
+from hypersum.analysis.hunt.ordinary import QUIET_PACKETS, QUIET_RATIO, STRAY_SHARE, hourly_packets
 from hypersum.analysis.hunt.survey import Survey, gathered
 from hypersum.analysis.reductions import Tabulate, Take
 from hypersum.analysis.rows import Rows, find, joined, prefix_ends
@@ -46,7 +46,7 @@ def calendar(manifests: Sequence[Manifest], arrived: int) -> tuple[Day, ...]:
     """
     packets = list(map(hourly_packets, manifests))
     weekends = [is_weekend(manifest.day) for manifest in manifests]
-    days = []
+    days, patchy = [], _patchy_hours(manifests)
     for manifest, own, weekend in zip(manifests, packets, weekends, strict=True):
         like = [hours for hours, other in zip(packets, weekends, strict=True) if other == weekend]
         usual = [median_high(hour) for hour in zip(*like, strict=True)]
@@ -56,9 +56,24 @@ def calendar(manifests: Sequence[Manifest], arrived: int) -> tuple[Day, ...]:
                 age,
                 weekend,
                 tuple(h for h in HOURS[: None if age else arrived] if STRAY_SHARE * own[h] > usual[h]),
+                patchy[manifest.day],
             )
         )
     return tuple(days)
+
+
+def _patchy_hours(manifests: Sequence[Manifest]) -> dict[str, tuple[int, ...]]:
+    """Return each day's hours in which some tap saw far less than on most like days."""
+    taps, found = sorted({tap for one in manifests for tap in one.taps}), dict[str, tuple[int, ...]]()
+    for weekend in {is_weekend(one.day) for one in manifests}:
+        like = [one for one in manifests if is_weekend(one.day) == weekend]
+        seen = np.zeros((len(like), len(taps), len(HOURS)))
+        for (day, one), (at, tap) in product(enumerate(like), enumerate(taps)):
+            seen[day, at] = one.taps[tap].packets if tap in one.taps else 0
+        usual = np.sort(seen, axis=0)[len(like) // 2]
+        is_quiet = ((QUIET_RATIO * seen < usual) & (usual >= QUIET_PACKETS)).any(axis=1)
+        found |= {one.day: hours_of(marks) for one, marks in zip(like, is_quiet, strict=True)}
+    return found
 
 
 def section_of(address: bytes, by_destination: bool) -> Section:

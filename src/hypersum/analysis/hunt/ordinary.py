@@ -13,6 +13,8 @@ from hypersum.periods import HOURS, WHOLE_DAY
 from hypersum.plan.manifest import Manifest
 
 FULL_SHARE = 4  # An hour or an earlier day with under a quarter of the usual traffic is no baseline.
+QUIET_RATIO = 4  # A tap is quiet with under a quarter of its usual hour,
+QUIET_PACKETS = 100  # if that has so many packets. With fewer, a silence may be chance.
 STRAY_SHARE = 32  # Far beyond a day's swing.
 STRAY_PACKETS = 100  # With no other day to go by, an hour with so many is traffic.
 PROVING_HOURS = 3  # So many show what a day is like. Fewer may be an event.

@@ -93,6 +93,16 @@ def _may_fall_silent(packets: Words, frame: Frame) -> Marks:
     )
 
 
+def _around(values: Floats, heard: Marks) -> tuple[Floats, Floats]:
+    """Return the highest and the lowest of each hour and its two neighbours, since habits drift."""
+    highs, lows = (np.where(heard, values[:, :WHOLE_DAY], absent) for absent in (0, np.inf))
+    for own, how in (highs, np.maximum), (lows, np.minimum):
+        plain = own.copy()
+        how(own[:, 1:], plain[:, :-1], out=own[:, 1:])
+        how(own[:, :-1], plain[:, 1:], out=own[:, :-1])
+    return highs, lows
+
+
 def _outages(missing: Floats) -> list[tuple[int, ...]]:
     """Return the hours of each silence, given the packets that each hour lacks."""
 
@@ -156,7 +166,7 @@ class _Rows:
         least = np.array([[MIN_PACKETS]] * len(HOURS) + [[DAY_TIMES * MIN_PACKETS]], float)
         if rule == "peers":  # Over a whole day, it is new peers that count.
             least[:WHOLE_DAY], least[WHOLE_DAY] = MIN_PEERS, np.inf
-        highs, lows = self._around(values)
+        highs, lows = _around(values, self._heard)
 
         def against(day: int, others: Sequence[int]) -> tuple[Rise, Marks]:
             like = self._frame.like(day, others) or others
@@ -340,7 +350,8 @@ class _Rows:
             return
         counts = self._table.counts
         packets = counts[Measure.PACKETS].astype(float)
-        highs, lows = self._around(packets)
+        is_low = HOUR_RATIO * packets[:, :WHOLE_DAY] <= packets[:, :WHOLE_DAY].max(axis=(0, 1))
+        highs, lows = _around(packets, self._heard & ~(self._frame.patchy & is_low))
 
         def against(day: int, others: Sequence[int]) -> tuple[Marks, Floats, Marks]:
             if others:
@@ -388,15 +399,6 @@ class _Rows:
                     "run": int(runs[at]) * is_early(hours),
                 }
                 yield self._event("silence", day, at, hours, peak, value, usual, score, **more)
-
-    def _around(self, values: Floats) -> tuple[Floats, Floats]:
-        """Return the highest and the lowest of each hour and its two neighbours, since habits drift."""
-        highs, lows = (np.where(self._heard, values[:, :WHOLE_DAY], absent) for absent in (0, np.inf))
-        for own, how in (highs, np.maximum), (lows, np.minimum):
-            plain = own.copy()
-            how(own[:, 1:], plain[:, :-1], out=own[:, 1:])
-            how(own[:, :-1], plain[:, 1:], out=own[:, :-1])
-        return highs, lows
 
     def _midnights(self, marks: Sequence[Marks]) -> NDArray[np.int64]:
         """Count the midnights that each row's event has gone through. The marks are the latest days'."""

@@ -124,8 +124,9 @@ def hunt(
             with suppress(NotFound):  # It may still wait for a tap, while its incidents go on.
                 days = *earlier[1 - MAX_EARLIER_DAYS :], eve
                 opened = opened.beside(Selection(days, so_far=True, filter=chosen.filter, taps=chosen.taps))
-        for caveat in opened.caveats():
-            on_note(caveat)
+        for caveat in opened.notes():  # A follower would repeat one that names a snapshot.
+            unpublished = f"{caveat.day} may be incomplete: it is not published, so its snapshot is compared"
+            on_note(unpublished if caveat.kind in ("so_far", "unfinished") else caveat.text)
         lasting = _last_ids(found.values())
         own = view.where(days=(day,))  # A command fails if it names a tap that its day lacks.
         if not chosen.so_far and (version := own.whole(day).version) < newest.get(day, 0):

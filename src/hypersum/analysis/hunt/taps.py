@@ -13,6 +13,8 @@ from hypersum.analysis.hunt.findings import Finding, command, finding_id, number
 from hypersum.analysis.hunt.history import is_weekend, weekday
 from hypersum.analysis.hunt.ordinary import (
     PROVING_HOURS,
+    QUIET_PACKETS,
+    QUIET_RATIO,
     STRAY_SHARE,
     TRICKLE_PACKETS,
     tap_days,
@@ -26,9 +28,7 @@ from hypersum.analysis.times import hours_text
 from hypersum.periods import DAY_S, HOURS, WHOLE_DAY, start_s
 from hypersum.plan.manifest import Manifest
 
-QUIET_RATIO = 4
 DEAD_SHARE = 0.01  # A tap with less of its usual hour says nothing of how busy the network is.
-QUIET_PACKETS = 100  # Expected in an hour. With fewer, a silence may be chance.
 
 
 def tap_outages(
