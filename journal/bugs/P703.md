@@ -4,6 +4,8 @@
 - **How it showed:** A mirror gave each packet on two ports, 2 µs apart. The generated files were as one writer's with a card's own stamps, whose two queues are each emptied every 250 µs. Of five places of one rotation, two had the second file refused whole because it "shares packets", two lost 18 and 20 packets with no message, and one was exact. It takes no restart and no fault. A real tcpdump with the kernel's stamps was only a few microseconds out of order, which gave just [P702](P702.md).
 - **Promise:** Each packet counts exactly once, and packets that a mirror repeats count each time (docs/captures.md).
 - **Cause:** The first file ends with one queue's batch, and the second begins with the other's copies of it. If nearly all have pairs, `Matching` in `plan/matching.py` takes them for a restart's overlap. Otherwise `are_shared` finds its eight frames. Neither asks whether those packets come only once in each file, while all around them come twice.
-- **Fix:** Two files with at most 1 ms in common are a rotation if each frame that both have comes no more often in all than the median frame around it (`are_parted_copies`).
-- **Cost:** Behind a mirror, an overlap that brief counts twice if the writers have between them dropped half of each common packet's copies. Files that are further out of order, or a mirror that repeats under half of the packets, are judged as before.
-- **Test:** `test_a_rotation_behind_a_mirror_with_two_queues_loses_none` in `tests/client/test_rotating_writers.py`.
+- **Fix:** Two files with at most 1 ms in common are a rotation if three quarters of the frames that both have there come no more often in all than the median frame around it (`are_parted_copies`). If a quarter of each file's frames in that time aren't common, it is enough that an eighth of those around come so often.
+- **Wrong guess:** That all of them must. A link's frames that come again by chance then hid the rotation.
+- **Cost:** Behind a mirror, an overlap that brief counts twice if the writers have between them dropped half of each common packet's copies. Two random taps that 0.8.0 had right now go wrong. Both have files of 6 to 40 packets, out of order behind a mirror, with a real overlap of 5: one counts it twice, and one has a file refused. The rule's own answers were right in both, so the old result probably rested on a rotation that passed for a restart.
+- **Still open:** Files that are over 1 ms out of order, or a mirror that repeats under an eighth of the packets, are judged as before. Wider limits are left to try, at the cost of more brief overlaps that count twice.
+- **Test:** `test_a_rotation_behind_a_mirror_with_two_queues_loses_none` in `tests/client/test_rotating_writers.py`, and the test after it, which has an expected failure.

@@ -7,7 +7,17 @@ import pytest
 from tests.capture import wire
 from tests.client.test_overlaps import count_as, either_order, later, need_separate
 from tests.client.test_real_writers import numbered
-from tests.client.test_shared_packets import NOON_US, merged
+from tests.client.test_shared_packets import NOON_US, link, merged
+
+
+def through_two_queues(every, step_us=5, count=2000):
+    """Each is emptied every 250 µs. They take turns, but one packet in `every` comes through both."""
+    packets = [one._replace(time_us=NOON_US + at * step_us) for at, one in enumerate(link(count))]
+    ports = ((at, port) for at in range(count) for port in (0, 1) if port == at % 2 or at % every == 0)
+    copies = ((packets[at]._replace(time_us=packets[at].time_us + 2 * port), port) for at, port in ports)
+    return [
+        one for _, one in sorted(((one.time_us + 125 * port) // 250 * 2 - port, one) for one, port in copies)
+    ]
 
 
 def mirrored(packets, copies):
@@ -104,10 +114,17 @@ def test_a_rotation_amid_a_mirrors_interleaved_copies_loses_none(before, after, 
 @either_order
 @pytest.mark.parametrize("cut", [2000, 2010, 2025, 2040, 2077])
 def test_a_rotation_behind_a_mirror_with_two_queues_loses_none(cut, order):
-    """Each queue is emptied every 250 µs."""
-    copies = ((one, port) for port in (0, 1) for one in later(numbered(2000, 5), 2 * port))
-    turns = sorted(((one.time_us + 125 * port) // 250 * 2 - port, one) for one, port in copies)
-    packets = [one for _, one in turns]
+    packets = through_two_queues(1)
+    count_as([packets[:cut], packets[cut:]][::order], packets)
+
+
+@either_order
+@pytest.mark.parametrize(
+    "every", [3, pytest.param(12, marks=pytest.mark.xfail(strict=True, reason="P703: too few show a mirror"))]
+)
+def test_nor_is_one_refused_if_only_some_packets_are_mirrored(every, order):
+    packets = through_two_queues(every, step_us=1, count=20_000)
+    cut = next(at for at in range(10_000, 11_000) if packets[at].time_us < packets[at - 1].time_us - 50)
     count_as([packets[:cut], packets[cut:]][::order], packets)
 
 

@@ -33,6 +33,7 @@ PAIRS_FOR_LEAD = 100  # Before a restart's overlap, the old file has a packet fo
 SAME_STAMPS = 100  # Writers that each read the clock don't agree on so many values of its last three digits.
 FEED = 100  # So many common packets in a row are one link's, and no lull on two links of one network.
 BURST, BURST_US = 16, 1000  # A mirror of several ports may give a packet so many times, within so long.
+FEW_MIRRORED = 1 / 8  # The least share of repeated packets that shows a mirror.
 SWAP = 4  # Places by which a flood's packet may lie beyond the edge of an overlap.
 TRIES = 16  # Places at which an overlap may begin. More come only of frames that repeat within a microsecond.
 _Keys = npt.NDArray[np.uint64]
@@ -427,7 +428,7 @@ def are_shared(ours: Prints, theirs: Prints, *, writers: Writers, begin_alike: b
     return bool(moved >= max(ENOUGH_MARKS, SHARE * min(len(np.unique(one["frame"])) for one in sides)))
 
 
-def are_parted_copies(ours: Prints, theirs: Prints) -> bool:
+def are_parted_copies(ours: Prints, theirs: Prints, common_us: Span) -> bool:
     """Whether the frames that both have come no more often in all than a mirror gives those around them.
 
     So it is where a rotation has parted their copies. An overlap has them more often.
@@ -436,7 +437,14 @@ def are_parted_copies(ours: Prints, theirs: Prints) -> bool:
     is_common = np.isin(frames, np.intersect1d(ours["frame"], theirs["frame"]))
     if is_common.all() or not is_common.any():
         return False
-    return bool((counts[is_common] <= min(BURST, _median(counts[~is_common]))).all())
+    timely = [own["frame"][_are_within(common_us, own)] for own in (ours, theirs)]
+    # A busy link has some frames that come again by chance, further from the rotation.
+    near = is_common & np.isin(frames, np.concatenate(timely))
+    judged = counts[near if near.any() else is_common]
+    # If each has many other frames in that time, a mirror that repeats only some packets explains these too.
+    share = 0.5 if len(judged) >= SHARE * min(len(np.unique(own)) for own in timely) else 1 - FEW_MIRRORED
+    usual = min(BURST, np.quantile(counts[~is_common], share, method="lower"))
+    return bool(np.mean(judged <= usual) >= SHARE)
 
 
 def share_a_stray(ours: Prints, theirs: Prints, own_us: Span, other_us: Span) -> bool:

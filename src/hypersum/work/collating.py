@@ -174,7 +174,9 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
         return replace(nothing, is_apart=True)
     own, other = readers
     may_be_rotation = last_us - first_us <= DISORDER_US and not job.known and job.writers != Writers.RESTARTED
-    if may_be_rotation and await asyncio.to_thread(are_parted_copies, own.timely, other.timely):
+    if may_be_rotation and await asyncio.to_thread(
+        are_parted_copies, own.timely, other.timely, job.common_us
+    ):
         return replace(nothing, is_apart=True)
     ours, theirs = (
         one[(first_us <= one["time_us"]) & (one["time_us"] <= last_us)] for one in (own.timely, other.timely)
