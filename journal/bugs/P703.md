@@ -8,4 +8,5 @@
 - **Wrong guess:** That all of them must. A link's frames that come again by chance then hid the rotation.
 - **Cost:** Behind a mirror, an overlap that brief counts twice if the writers have between them dropped half of each common packet's copies. Two random taps that 0.8.0 had right now go wrong. Both have files of 6 to 40 packets, out of order behind a mirror, with a real overlap of 5: one counts it twice, and one has a file refused. The rule's own answers were right in both, so the old result probably rested on a rotation that passed for a restart.
 - **Still open:** Files that are over 1 ms out of order, or a mirror that repeats under an eighth of the packets, are judged as before. Wider limits are left to try, at the cost of more brief overlaps that count twice.
+  A tester's random taps mix mirrors of up to six ports, bursts of equal frames, floods, coarse clocks and disorder. Of 100 with only plain rotations, 20 still lose packets or have a file refused, against 21 in release 0.8.0. Of 100 with a restart, 38 are wrong or refused in both. Those weren't traced.
 - **Test:** `test_a_rotation_behind_a_mirror_with_two_queues_loses_none` in `tests/client/test_rotating_writers.py`, and the test after it, which has an expected failure.
