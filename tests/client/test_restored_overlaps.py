@@ -8,9 +8,11 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
+from hypersum.control.restore.reoffer import Orphans
+from hypersum.errors import Unavailable
 from hypersum.store.index import DayIndex
 from tests.capture import wire
-from tests.client.copies import Pieces, with_days
+from tests.client.copies import DAYS, Pieces, with_days
 from tests.client.test_overlaps import HOUR_US, INEXACT, US, frames, slices_of, stream_of
 from tests.client.test_shared_packets import NOON_US, link
 from tests.records.test_forks import join, take_in
@@ -224,4 +226,43 @@ def test_files_that_one_history_took_together_are_not_judged_again(is_common):
         await require_restored(days, [*other, *link(600), *link(600)[9:]])
 
     other = link(600, seed=1)
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("cause", ["expired", "unread"])
+def test_a_file_is_kept_by_name_for_the_day_that_is_left_out_though_its_other_day_takes_it(cause):
+    async def scenario(days):
+        async def expire():
+            days.index.expire(DAYS[1], "entry")
+
+        async def orphans_in(self, key, value, read=Orphans._orphans_in):
+            if cause == "unread" and DAYS[1] in key:
+                raise Unavailable("no holder answers")
+            return await read(self, key, value)
+
+        main = [link(200, seed=1), link(200, seed=2, start_us=midnight_us + HOUR_US)]
+        await fork(days, main=main + [expire] * (cause == "expired"), side=[packets])
+        with patch.object(Orphans, "_orphans_in", orphans_in):
+            assert await take_in(days, days.read)
+        assert days.index.day(DAYS[0]).packets == 200 + sum(one.time_us < midnight_us for one in packets)
+        assert days.kept_uploads == {"3-0"}
+
+    midnight_us = NOON_US + 12 * HOUR_US
+    packets = link(1200, start_us=midnight_us - 60 * US, span_s=120)
+    with_days(scenario)
+
+
+def test_no_word_is_asked_for_a_file_that_begins_like_a_gone_one():
+    async def scenario(days):
+        await fork(days, main=[link()[:6000]], side=[link()[:4000]])
+        lose(days, "1-0")
+        with patch.object(Orphans, "give_up", give_up):
+            await require_restored(days, link()[:6000], is_marked=True)
+        assert "starts like" in told[0] and "With --separate" not in told[0]
+
+    def give_up(orphans, nodes, give_up=Orphans.give_up):
+        told.append(orphans.obstacle)
+        give_up(orphans, nodes)
+
+    told = []
     with_days(scenario)

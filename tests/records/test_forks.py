@@ -47,6 +47,7 @@ async def take_in(world, read, *, separate=False):
                 orphans.take_as_separate() if separate else orphans.give_up(1)
                 separate = False
         await taking
+    world.kept_uploads = {one for call in term.unexplained.add.mock_calls for one in call.args[1]}
     return term.unexplained.add.called
 
 

@@ -51,6 +51,10 @@ class Doubtful(MayRepeat):
     """Its tap's other files may yet show what it is. Only a caller that can wait for them is told so."""
 
 
+class BeginsAlike(MayRepeat):
+    """It is known to have a counted file's first packets, so nobody's word makes it a separate one."""
+
+
 def refusal(other: Segment) -> Refused:
     return MayRepeat(
         f"it shares packets with {other.origin} (receipt {other.id}), which has been counted: leave it out "
@@ -67,7 +71,7 @@ def uncomparable(other: Segment, likeness: str) -> Refused:
 
 
 def uncomparable_beginning(other: Segment) -> Refused:
-    return MayRepeat(
+    return BeginsAlike(
         f"for {SHARED_START} packets or more, it starts like {other.origin} (receipt {other.id}), "
         "which is no longer kept to compare with: if it is a copy of that file, it has been counted already. "
         "If it goes on with other packets, cut out just those with `editcap`, and give --separate for them"

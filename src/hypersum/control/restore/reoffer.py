@@ -6,7 +6,7 @@ Each was acknowledged, so the cluster stays halted until its day has taken it, o
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from itertools import product
 from time import monotonic
 from typing import NamedTuple
@@ -24,7 +24,7 @@ from hypersum.plan.day import Day
 from hypersum.plan.offers import as_kept
 from hypersum.plan.overlaps import Collated
 from hypersum.plan.receipt import Common, Receipt, Segment
-from hypersum.plan.sharing import MayRepeat, refusal
+from hypersum.plan.sharing import BeginsAlike, MayRepeat, refusal
 from hypersum.store import layout
 from hypersum.store.blob_names import epoch_of
 from hypersum.store.index import DayIndex, read_lists
@@ -74,6 +74,7 @@ class Orphans:
         self._runs = defaultdict[bytes | str, dict[tuple[str, Common], None]](dict)
         self._suspects: dict[str, str] = {}  # By key, the origins of the captures that may repeat others.
         self._named, self._separate = set[str](), set[str]()  # Those told to an operator, and vouched for.
+        self._untaken = defaultdict[str, set[str]](set)  # By day, the uploads that it may be left without.
 
     def take_as_separate(self) -> None:
         if self._named - self._separate:
@@ -134,12 +135,15 @@ class Orphans:
         for why in self._stuck.values():
             log.error("left out of the restore: %s", why)
         for name in sorted(set(map(_day_of, self._stuck))):
-            self._doubt(name)
+            self._doubt(name, self._untaken[name])
 
-    def _doubt(self, name: str) -> None:
-        # A list that can't be read doesn't say whose blobs it names.
+    def _doubt(self, name: str, uploads: Iterable[str] = ()) -> None:
+        """A list that can't be read doesn't say whose blobs it names, so all that no day names are kept.
+
+        The `uploads` are kept even if another day has taken its part of them, and later lets that go.
+        """
         reason = f"captures of {name} that a restore couldn't take in"
-        self._term.unexplained.add(reason, below=self._state.lineage.forgotten)
+        self._term.unexplained.add(reason, uploads, below=self._state.lineage.forgotten)
         self._index.put(replace(self._index.day(name), doubtful=True))
 
     async def _offer(self, left: Mapping[str, bytes]) -> dict[str, str]:
@@ -162,13 +166,20 @@ class Orphans:
                 self._runs[one.file][one.other, one.seen_from(orphan.segment)] = None
                 for copy in orphan.segment.sure_file, orphan.segment.key:
                     self._runs[copy][orphan.segment.key, one] = None
-        suspects, separate = dict[str, str](), self._separate
+        suspects, separate, unread = dict[str, str](), self._separate, set(map(_day_of, failures))
+        self._untaken.clear()
+        for upload, parts in self._parts.items() if unread else ():
+            for name in unread.intersection(day for part in parts.values() for day in part.other_days):
+                self._untaken[name].add(upload)
         for orphan in orphans:
             try:
                 await self._admit(orphan)
             except HypersumError as error:
+                if orphan.other_days or not orphan.has_expired:
+                    self._untaken[_day_of(orphan.record)].add(orphan.segment.upload)
                 failures.setdefault(orphan.record, f"{orphan.segment.origin}: {error}")
-                if isinstance(error, MayRepeat) and orphan.segment.key not in separate:
+                may_be_separate = isinstance(error, MayRepeat) and not isinstance(error, BeginsAlike)
+                if may_be_separate and orphan.segment.key not in separate:
                     suspects[orphan.segment.key] = orphan.segment.origin
         self._suspects = suspects
         return failures
