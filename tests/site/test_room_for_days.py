@@ -1,15 +1,17 @@
 """A day that can't be taken back leaves the disks to the taps, and to the days that can."""
 
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import numpy as np
 import pytest
 
 from hypersum.archive import taking_back
 from hypersum.archive.reading import Archive
+from hypersum.archive.room import Room
 from hypersum.client.cluster import Cluster
 from hypersum.errors import DiskFull, HypersumError
 from hypersum.periods import start_s
+from hypersum.protocol import api
 from tests.capture.forms import bulk
 from tests.client.commands import cells_of, wait_for
 from tests.site.archives import Site
@@ -71,3 +73,14 @@ def test_what_a_failed_day_has_stored_goes_at_once(archived, start_cluster):
     with patch.object(taking_back._Writer, "snapshot", fail), pytest.raises(HypersumError, match="one disk"):
         site.take_back(SMALL, archived[0])
     wait_for(lambda: not blobs_of(site, SMALL), "their deletion")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="O706: the disks' room is summed")
+def test_a_day_is_not_begun_if_only_one_disk_has_room_for_it_and_it_needs_three():
+    def report(free):
+        return api.NodeReport("disk", "boot", 0, free, False, (), 0, 0, 0, 0, spare_bytes=free)
+
+    reports = {"a": report(10**9), "b": report(10**6), "c": report(10**6)}
+    cluster = Mock(call=Mock(return_value=Mock(reports=reports, roster=Mock(down=()), copies=3)))
+    with patch("hypersum.archive.room.ROOM_S", 0), pytest.raises(DiskFull), Room(cluster).taking(10**8):
+        pass
