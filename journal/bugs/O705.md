@@ -5,5 +5,8 @@
 - **Promise:** docs/archive.md says that a run copies each day's newest version, and that a day expires only once all of that version has been read back.
 - **Cause:** `Entry.has_matrix_of` compares only the life, the number and the total. So `with_latest_origin` in `archive/runs.py` sets `same_as` to the home's entry, and `_as_taken` names that entry's blobs. `last_of_its_life` uses the same test, so by the code `--from` can give an expired day the wrong matrix too.
 - **Fix:** Another archive's entry stands for a day's origin only if its receipts add just what the day's first ones do ([O704](O704.md)).
-- **What remains:** An expired day has no receipts, and the catalog keeps only its entry's name. So `--from` with a second archive can give it that archive's matrix of the same number and total, and `--to` can amend that one. To demand the entry's digest would refuse every second archive that has missed a sign-off. A fix is left to try: keep a digest of the receipts at expiry, and compare that. It would help only days that expire afterwards.
-- **Tests:** `test_nor_is_it_entered_with_another_matrix_of_as_many_packets` in `tests/site/test_two_archives.py`. The one after it is expected to fail.
+  An expired day has no receipts, so `--from` could give it a second archive's matrix of the same number and total, and `--to` could amend that one. The catalog now keeps a digest of its files' ends (`Day.off_site_files`), and `entry_of_expired` compares that if the archive lacks the very entry.
+  To demand the entry's own digest would have refused every second archive that has missed a sign-off.
+- **Cost:** The catalog's record of a day and two messages have an optional field more. A run reads the receipts of each expired day of which its archive has only another entry.
+- **What remains:** A day that a release before 0.9.0 let expire has no such digest, and is still known only by its entry's name. Nothing is left in the cluster to compare with, so no fix is possible.
+- **Tests:** `test_nor_is_it_entered_with_another_matrix_of_as_many_packets` and the two after it, in `tests/site/test_two_archives.py`. The second is expected to fail for a day that an earlier release let expire.

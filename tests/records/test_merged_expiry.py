@@ -79,6 +79,13 @@ def test_of_two_entries_the_later_stands_and_is_doubted_if_the_other_has_files_o
     assert [(day.off_site, day.doubtful) for day in merged(KEPT, *days)] == [("v3", doubtful)] * 2
 
 
+def test_the_entry_that_stands_keeps_the_digest_of_its_own_files():
+    days = (
+        Day(DAY, last_version=n, deleted=30 - n).after_expiry(30 - n, f"v{n}", bytes([n])) for n in (2, 3)
+    )
+    assert [day.off_site_files for day in merged(KEPT, *days)] == [b"\3"] * 2
+
+
 def test_an_archive_that_was_given_up_after_they_parted_stays_given_up():
     gone = replace(KEPT, deleted=5, off_site="v1")
     assert [day.off_site for day in merged(gone, gone, replace(gone, off_site=""))] == [""] * 2
@@ -135,6 +142,7 @@ OTHERS = {
     **dict.fromkeys(("last_version", "deleted", "recounted_for", "rebuilt", "step", "halvings"), 2),
     **dict.fromkeys(("expired_at", "wrong_version", "taken_version", "taken_cutoff"), 2),
     "erased": 1,
+    "off_site_files": b"files",
     "mended": (b"first", b"copy"),
     "resumed": ("west",),
     **dict.fromkeys(("called_off", "off_site", "taken_from"), "text"),

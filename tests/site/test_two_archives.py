@@ -1,7 +1,8 @@
 """Each archive names its own branches, so only a day's files tell which entries of two are alike."""
 
 import itertools
-from contextlib import suppress
+from contextlib import nullcontext
+from unittest.mock import patch
 
 import pytest
 
@@ -65,13 +66,36 @@ def test_nor_is_it_entered_with_another_matrix_of_as_many_packets(site, day, tmp
     assert lives_in(home, day) == [lost, other]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="O705: only the entry's name is left to go by")
-def test_nor_does_an_expired_day_come_back_as_such_a_matrix(site, day, tmp_path):
+BY_NAME = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="O705: that release kept only the entry's name"
+)
+
+
+@pytest.mark.parametrize("release", ["this one", pytest.param("0.8.0", marks=BY_NAME)])
+def test_nor_does_an_expired_day_come_back_as_such_a_matrix(site, day, tmp_path, release):
     _, own = fork_with_equal_totals(site, day, tmp_path)
-    site.expire(day, tmp_path / "home")
-    with suppress(HypersumError):
+    with (
+        patch("hypersum.archive.expiring._files_of", return_value=b"")
+        if release == "0.8.0"
+        else nullcontext()
+    ):
+        site.expire(day, tmp_path / "home")
+    with pytest.raises(HypersumError, match="which this address lacks"):
         site.take_back(day, tmp_path / "second")
-        assert cells_of(site.store, day) == own
+    with pytest.raises(HypersumError, match="into another archive"):
+        site.archive(day, tmp_path / "second")
+    site.take_back(day, tmp_path / "home")
+    assert cells_of(site.store, day) == own
+
+
+def test_but_it_comes_back_from_a_second_archive_that_has_only_missed_a_sign_off(site, day, tmp_path):
+    cells = site.send(day, 1)
+    site.archive(day, second := tmp_path / "second")
+    site.call(api.SignOff("tap1", day))
+    site.expire(day, home := tmp_path / "home")
+    assert Archive(home).newest(day)[0].digest != Archive(second).newest(day)[0].digest
+    site.take_back(day, second)
+    assert cells_of(site.store, day) == cells
 
 
 @pytest.mark.parametrize("since", ["a sign-off", "a withdrawal"])

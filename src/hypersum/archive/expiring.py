@@ -5,21 +5,41 @@ bare mount point. Any other takes the operator's word. See journal/archive-home.
 """
 
 from collections.abc import Iterable
+from contextlib import suppress
 from functools import cached_property
 
 from hypersum.archive.objects import ArchiveFailure
-from hypersum.archive.reading import UNSURE, Archive, Entry, last_of_its_life, receipts_of
+from hypersum.archive.reading import UNSURE, Archive, Entry, receipts_of
 from hypersum.client.cluster import Cluster
-from hypersum.errors import Denied
+from hypersum.errors import Corrupt, Denied, NotFound
+from hypersum.plan import records
 from hypersum.plan.day import Snapshot
+from hypersum.plan.deleted_files import file_key
 from hypersum.protocol import api
 
 _CHOOSE = "run this once with --expire-here"
 
 
 def entry_of_expired(archive: Archive, day: api.HeldDay) -> Entry | None:
-    gone = Entry.parse(day.off_site)
-    return last_of_its_life(gone, archive.all_entries().get(day.day, ())) if gone else None
+    """Return the newest of the life in which an archive has the matrix that expired, perhaps into another.
+
+    A site that goes back uses a version's number again, so without the entry's digest its files must show it.
+    """
+    if not (gone := Entry.parse(day.off_site)):
+        return None
+    entries = archive.all_entries().get(day.day, ())
+    alike = [one for one in entries if one.digest == gone.digest]
+    if not alike and (alike := [one for one in entries if one.has_matrix_of(gone)]) and day.off_site_files:
+        with suppress(Corrupt, NotFound):  # Whoever reads it next names the damage.
+            alike = alike if _files_of(archive, alike[-1]) == day.off_site_files else []
+    return max(one for one in entries if one.life == alike[-1].life) if alike else None
+
+
+def _files_of(archive: Archive, entry: Entry) -> bytes:
+    """Return a digest of each file's end, which a compaction of its appends doesn't change."""
+    segments = (one.segment for one in receipts_of(archive.version(entry).snapshot, archive.part))
+    ends = {file: end for file, *end in sorted((file_key(one), one.end, one.identity) for one in segments)}
+    return records.digest(records.encode(ends))
 
 
 class Expiry:
@@ -83,5 +103,6 @@ class Expiry:
             return "the archive has a later entry or life that has gone on from it, which its readers get"
         archive.sync(day)
         self._require_present(self._home)  # Its disk may have gone during this run.
-        self._cluster.call(api.Expire(day, version, entry.name, self._home.id), busy_s=120)
+        files = _files_of(archive, entry)
+        self._cluster.call(api.Expire(day, version, entry.name, self._home.id, files), busy_s=120)
         return ""

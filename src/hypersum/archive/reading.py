@@ -8,7 +8,7 @@ import os
 import re
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple, Self, TypeVar
@@ -160,12 +160,6 @@ def goes_on_from(
         return True
     has, had = lengths(new, read_new), lengths(old, read_old)
     return new.version >= old.version and all(has.get(file, 0) >= end for file, end in had.items())
-
-
-def last_of_its_life(entry: Entry, entries: Sequence[Entry]) -> Entry | None:
-    """Return the newest of the life in which these have an entry's matrix. It may be another archive's."""
-    alike = [e for e in entries if e.digest == entry.digest] or [e for e in entries if e.has_matrix_of(entry)]
-    return max(one for one in entries if one.life == alike[-1].life) if alike else None
 
 
 def without_captures(listed: bytes) -> list[Receipt]:

@@ -13,6 +13,7 @@ from itertools import chain, count
 
 from msgspec.structs import replace
 
+from hypersum.archive.expiring import entry_of_expired
 from hypersum.archive.lives import branches_beside, own_lives
 from hypersum.archive.measures import fitting_measures
 from hypersum.archive.originals import NotLeft, Originals, copy_name
@@ -21,7 +22,6 @@ from hypersum.archive.reading import (
     Archive,
     Entry,
     goes_on_from,
-    last_of_its_life,
     mapped,
     receipts_of,
     refs_of,
@@ -207,7 +207,7 @@ def _chosen(archive: Archive, day: api.HeldDay) -> tuple[Entry, bool]:
     if not (gone := Entry.parse(day.off_site)):
         return _only(archive, archive.newest(day.day)), False
     entries = archive.all_entries()[day.day]
-    own = last_of_its_life(gone, entries)
+    own = entry_of_expired(archive, day)
     if own and (not day.lacks_marks or any(entry.digest == gone.digest for entry in entries)):
         heirs = archive.lives_after(gone._replace(life=own.life), entries)
         branches = branches_beside(archive, own.life, entries) - heirs

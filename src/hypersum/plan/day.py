@@ -110,6 +110,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
         str, int
     ] = {}  # Of the files of `lost`. A restore or an earlier release may omit some.
     duplicates: tuple[tuple[str, str], ...] = ()  # The latest taps and keys of `duplicates.py`.
+    off_site_files: bytes = b""  # A digest of the files of `off_site`, unless an earlier release let it go.
 
     @property
     def newest(self) -> Snapshot | None:
@@ -270,7 +271,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
             doubted_s=now_s if self.doubtful else self.doubted_s,
         )
 
-    def after_expiry(self, tombstone: int, entry: str) -> "Day":
+    def after_expiry(self, tombstone: int, entry: str, files: bytes = b"") -> "Day":
         """Only its matrix and its receipts go. All that was said of them is kept."""
         return Day(
             self.day,
@@ -278,6 +279,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
             deleted=tombstone,
             erased=self.last_deletion,
             off_site=entry,
+            off_site_files=files,
             lost=self.lost,
             lost_digests=self.lost_digests,
             neighbours=self.neighbours,

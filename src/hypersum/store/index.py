@@ -333,10 +333,10 @@ class DayIndex:
             day = replace(day, lost=lost, lost_digests=digests_with(before.lost_digests, receipts))
         self._empty(day)
 
-    def expire(self, name: str, entry: str) -> None:
+    def expire(self, name: str, entry: str, files: bytes = b"") -> None:
         """Let go of a day that an archive has as this entry."""
         day = self.day(name)
-        self._empty(day.after_expiry(self._tombstone(day), entry))
+        self._empty(day.after_expiry(self._tombstone(day), entry, files))
 
     def _loaded_receipts(self, name: str) -> list[Receipt]:
         return [ledger.receipts[at] for at in ledger.real_from(0)] if (ledger := self.loaded(name)) else []

@@ -77,7 +77,8 @@ class Archiving:
         marks = self._marks(day)
         held = api.HeldDay(day.day, day.last_version, day.receipts > 0, day.off_site, marks=marks)
         if not (own := day.publication):
-            return replace(held, lacks_marks=bool(day.off_site) and day.erased is None)
+            lacks_marks = bool(day.off_site) and day.erased is None
+            return replace(held, lacks_marks=lacks_marks, off_site_files=day.off_site_files)
         measured = own.measured if own.is_measured else None  # A later copy adds them.
         state, snapshot = self._term.state, replace(own, committed_s=0.0, weak=False, measured=measured)
         version = api.Version(day.day, f"{self._cluster}-{day.deleted}", snapshot, False, {}, day.taken_from)
@@ -117,7 +118,7 @@ class Archiving:
         if not (home := self._home) or home.id != call.archive:
             raise HypersumError(f"{call.day} stays, since days now expire into another archive")
         self._rounds.forget(call.day)
-        self._index.expire(call.day, call.entry)
+        self._index.expire(call.day, call.entry, call.files)
         if call.day in home.elsewhere:
             self._put_home(replace(home, elsewhere=tuple(day for day in home.elsewhere if day != call.day)))
         self._redundancy.hurry(call.day)
@@ -231,6 +232,7 @@ def _taken_back(day: Day, version: api.Version, manifest: Manifest, now_s: float
         silences=version.silences,
         doubtful=version.doubtful and not version.until_heard,
         off_site="",
+        off_site_files=b"",
         taken_from=version.taken_from,
         taken_version=snapshot.version,
         taken_cutoff=count,

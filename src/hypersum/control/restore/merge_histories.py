@@ -363,7 +363,8 @@ def _with_measures(day: Day, snapshots: Sequence[Snapshot]) -> Day:
 def _with_expiries(day: Day, expiries: Sequence[Day], base: _Version) -> Day:
     """The day stays in the archive, unless the base has captures of it that no such expiry has covered."""
     if not base.day.receipts:
-        day = replace(day, off_site=max(expiries, key=lambda one: one.last_version).off_site)
+        last = max(expiries, key=lambda one: one.last_version)
+        day = replace(day, off_site=last.off_site, off_site_files=last.off_site_files)
     # A version from after they parted may have captures that are in no other, and its receipts are gone.
     shared = _day_in(base.common, day.day).last_version
     passed_over = (one for one in expiries if one.off_site not in (day.off_site, day.taken_from))

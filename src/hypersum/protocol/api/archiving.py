@@ -122,6 +122,7 @@ class HeldDay(Struct, frozen=True, omit_defaults=True):
         0  # The last published receipt whose capture is lost or expired, so that no pass reads it.
     )
     at_ms: int = 0  # When all this was so, by the cluster's clock.
+    off_site_files: bytes = b""  # As in `Day`.
 
 
 class Home(Struct, frozen=True, omit_defaults=True):
@@ -164,6 +165,7 @@ class Expire(MatrixChange[None], frozen=True):
     version: Version
     entry: Name
     archive: str = ""  # The id of its `Home`.
+    files: Annotated[bytes, Meta(max_length=32)] = b""  # For `Day.off_site_files`.
 
 
 class HoldBlobs(Call[str], frozen=True):
