@@ -89,18 +89,23 @@ def test_a_seed_replays_exactly_whatever_ran_before_it(tier, seed):
         ("sets", "sound-fork-refused", "P1 .* shares packets"),
         ("nodes", "false-progress", "P5"),
         ("losses", "give-up-unchecked", "P1 .* was given up"),
-        ("losses", "salvage-drops-receipts", "(P1|invariant) "),
     ],
 )
 def test_a_planted_bug_is_caught(tier, plant, complaint):
     assert re.match(rf"seed \d+ breaks {complaint}", run(tier, 0, 200, "--plant", plant)[0])
 
 
-@pytest.mark.parametrize("plant", ["answer-before-journal", "restore-takes-the-old-catalog"])
-def test_a_planted_loss_of_records_is_caught_as_that(plant):
+@pytest.mark.parametrize(
+    ("tier", "plant", "complaint"),
+    [
+        ("sets", "answer-before-journal", "(P[13]|deletion) "),
+        ("sets", "restore-takes-the-old-catalog", "(P[13]|deletion) "),
+        ("losses", "salvage-drops-receipts", "(P1|invariant) "),
+    ],
+)
+def test_a_planted_loss_of_records_is_caught_as_that(tier, plant, complaint):
     """Which promise a loss breaks first depends on the schedule, so the search goes on to the right one."""
-    complaint = "(P[13]|deletion) "
-    broken, _ = run("sets", 0, 200, "--plant", plant, "--complaint", complaint)
+    broken, _ = run(tier, 0, 200, "--plant", plant, "--complaint", complaint)
     assert re.search(rf"^seed \d+ breaks {complaint}", broken, re.MULTILINE)
 
 
