@@ -49,7 +49,7 @@ class Days(World):
     def __init__(self):
         super().__init__(0)
         self.files, self.gone, self.total, self.has_old = {}, set(), 0, False
-        self.listed_taps, self.searches = (), 0
+        self.listed_taps, self.searches, self.received_s = (), 0, 1.0
 
     def _open(self, segment):
         if segment.upload in self.gone:
@@ -68,7 +68,9 @@ class Days(World):
         piece = replace(piece, census=replace(piece.census, rule=rule))
         if rule == TRUSTING_RULE:
             piece = replace(piece, census=replace(piece.census, sample=None))
-        segment = Segment(upload, tap, name or upload, 1.0, pack([piece]), Stored(()), parent=parent)
+        segment = Segment(
+            upload, tap, name or upload, self.received_s, pack([piece]), Stored(()), parent=parent
+        )
         offer = partial(self.index.offer, listed_taps=self.listed_taps)
         self.ack = await admit(segment, Pieces(self), offer, separate=separate)
         self.total += self.ack.new_packets

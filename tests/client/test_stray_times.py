@@ -170,12 +170,14 @@ def at(hour, count=1, span_s=1):
     return list(link(count, abs(int(100 * hour)), MIDNIGHT_US + int(hour * HOUR_US), span_s))
 
 
-def gaps_of_appends(appends):
+def gaps_of_appends(appends, delay_s=None):
     """Also return whether an acknowledgement lets a watcher sign the day off."""
 
     async def scenario(days):
         parent, is_real = None, False
         for packets in appends:
+            if delay_s is not None:
+                days.received_s = packets[-1].time_us / US + delay_s
             parent = await days.send(wire.pcap(packets), parent)
             is_real |= DAY in {*days.ack.days} - {*days.ack.stray_days}
         found.extend((await gaps_in(days), is_real))
@@ -220,7 +222,9 @@ def test_a_followed_file_covers_what_it_would_if_it_came_whole(appends, gaps):
         pytest.param(
             30,
             3,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="P701: they are too few"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="P701: they are few, and late"
+            ),
         ),
     ],
 )
@@ -228,6 +232,12 @@ def test_a_link_that_comes_back_before_midnight_covers_its_time(count, each):
     late = at(23, count, 3599)
     appends = [at(18, 4000, 3600), *(late[first : first + each] for first in range(0, count, each))]
     assert gaps_of_appends([*appends, at(24, 4000, 3600)])[0] == [(0, 18)]
+
+
+@pytest.mark.parametrize("delay_s, end", [(3, 24), (-60, 24), (3600, 19), (-3600, 19)])
+def test_a_few_packets_that_are_sent_as_they_come_cover_their_time(delay_s, end):
+    appends = [at(18, 4000, 3600), at(23.5), at(23.999)]
+    assert gaps_of_appends(appends, delay_s)[0] == [(0, 18), *[(end, 24)] * (end < 24)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="T703: only the later day hears of it")

@@ -7,10 +7,12 @@ far, and the next append brings them back. See `strays.py` for the rule.
 from collections.abc import Sequence
 
 from hypersum.capture.census import HourCount
+from hypersum.periods import DAY_S
 from hypersum.plan.strays import may_be_burst, stray_hours
 
 Runs = tuple[tuple[int, int, int], ...]  # Each one's first and last epoch hour, and its packets. They rise.
 MOST_RUNS = 16
+LIVE_S = 300  # A time that the cluster's clock bears out so nearly is no stray.
 RESUMED = 100  # A run that is still growing counts from so many packets on, since none is judged again.
 
 
@@ -38,10 +40,11 @@ def real_runs(runs: Runs) -> Runs:
     return tuple(run for run in runs if run[1] not in strays or (run[2] >= RESUMED and run[1] >= 24))
 
 
-def strays_among(runs: Runs, hours: Sequence[HourCount]) -> frozenset[int]:
+def strays_among(runs: Runs, hours: Sequence[HourCount], received_s: float) -> frozenset[int]:
     """Return those of an append's hours that are stray in its file so far, and can't be real traffic."""
     real = real_runs(runs_with(runs, hours))
-    few = (hour.epoch_hour for hour in hours if not may_be_burst(hour))
+    doubted = (hour for hour in hours if hour.last_s < DAY_S or abs(received_s - hour.last_s) > LIVE_S)
+    few = (hour.epoch_hour for hour in doubted if not may_be_burst(hour))
     return frozenset(hour for hour in few if not any(first <= hour <= last for first, last, _ in real))
 
 

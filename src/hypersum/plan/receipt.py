@@ -180,7 +180,7 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
         """An append's hours that are stray in its file. If it has several days, `strays` has them."""
         if not (self.parent and self.parent.runs) or self.elsewhere:
             return frozenset()
-        return strays_among(self.parent.runs, self.census.hours)
+        return strays_among(self.parent.runs, self.census.hours, self.received_s)
 
     @property
     def elsewhere(self) -> int:
