@@ -6,11 +6,13 @@ import os
 import resource
 import signal
 import subprocess
+import tempfile
 import termios
 import threading
 from contextlib import contextmanager
 from functools import partial
 from itertools import islice
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -145,3 +147,27 @@ def test_a_steady_writer_is_not_waited_for_once_its_time_is_up(monkeypatch):
     reader.stopped_by = signal.SIGTERM
     with open(reading, "rb", 0) as pipe, open(writing, "wb", 0) as feed:  # noqa: PTH123
         assert len(list(islice(reader.chunks(pipe, print), 100))) == 1
+
+
+def test_what_has_left_a_pipe_is_in_its_file_before_a_second_signal_acts(tmp_path, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    (reading, writing), reader = os.pipe(), pipes.Pipes()
+    with open(reading, "rb", 0) as pipe, open(writing, "wb", 0) as feed:  # noqa: PTH123
+        body = reader.body(Path("-"), pipe, print)
+        with body.spool() as spool:
+            feed.write(b"first")
+            next(chunks := iter(body.chunks()))  # The upload has yet to be given this.
+            assert spool.path.read_bytes() == b"first"
+            reader.halt()
+            feed.write(b"second")
+            assert (list(chunks), pipe.read(100)) == ([], b"second")
+
+
+def test_an_upload_that_has_given_up_takes_no_more_from_its_pipe():
+    reading, writing = os.pipe()
+    with open(reading, "rb", 0) as pipe, open(writing, "wb", 0) as feed:  # noqa: PTH123
+        body = pipes.Pipes().body(Path("-"), pipe, print)
+        with body.spool():
+            chunks = iter(body.chunks())
+        feed.write(b"late")
+        assert next(chunks, None) is None and pipe.read(100) == b"late"

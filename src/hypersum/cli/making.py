@@ -192,6 +192,7 @@ def _finishing(pipes: "Pipes") -> Iterator[None]:
             pipes.stopped_by, first_s = number, time.monotonic()
         elif time.monotonic() > first_s + SAME_SIGNAL_S:
             restore()
+            pipes.halt()
             signal.raise_signal(number)
 
     for number, handler in usual.items():

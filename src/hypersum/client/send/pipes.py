@@ -25,11 +25,21 @@ POLL_MS = 100
 PREFIX = "hypersum-unsent-"
 
 
+def _read(pipe: BinaryIO) -> bytes:
+    return pipe.read(CHUNK_BYTES)
+
+
 class Pipes:
     def __init__(self) -> None:
         self.has_begun = False  # One has been opened, so there may be something to lose.
         self.stopped_by = 0  # The number of the signal that asked for the end. Its handler sets this.
         self.cut_off: list[DiskFull] = []  # For each that was not read to its end, for lack of room.
+        self._spools: list[_Spool] = []
+
+    def halt(self) -> None:
+        """Read no more, since the process is about to end. What has been read is then in its file."""
+        for spool in self._spools:
+            spool.halt()
 
     def body(self, path: Path, pipe: BinaryIO, on_note: Callable[[str], None]) -> Body:
         """Return what to upload for a pipe. If that fails, the bytes that were read are left in a file."""
@@ -39,8 +49,8 @@ class Pipes:
                 on_note(f"{path}: {text}")
 
         def while_there_is_room() -> Iterator[bytes]:
-            for chunk in self.chunks(pipe, say):
-                yield chunk
+            for _ in self.chunks(pipe, say, spool.take_from):
+                yield b""  # The spool has it already.
                 if spool.failure:
                     cause = f"{spool.path.parent} took no more ({spool.failure.strerror})"
                     remedy = "give $TMPDIR more room, or use `send --watch`"
@@ -48,10 +58,12 @@ class Pipes:
                     self.cut_off.append(DiskFull(text))
                     return
 
-        spool = _Spool(say)
+        self._spools.append(spool := _Spool(say))
         return Body(while_there_is_room, spool=lambda: spool)
 
-    def chunks(self, pipe: BinaryIO, say: Callable[[str], None]) -> Iterator[bytes]:
+    def chunks(
+        self, pipe: BinaryIO, say: Callable[[str], None], read: Callable[[BinaryIO], bytes] = _read
+    ) -> Iterator[bytes]:
         """Yield an unbuffered stream's bytes until it ends, or until soon after `stopped_by` is set."""
         self.has_begun = True
         waiting = select.poll()
@@ -59,7 +71,7 @@ class Pipes:
         warn_s: float | None = time.monotonic() + WARN_S
         end_s, is_late, late_bytes = None, False, 0
         while True:
-            chunk = pipe.read(CHUNK_BYTES) if waiting.poll(0 if is_late else POLL_MS) else None
+            chunk = read(pipe) if waiting.poll(0 if is_late else POLL_MS) else None
             if chunk == b"":
                 return
             if chunk:
@@ -87,7 +99,8 @@ class _Spool:
     """What has been read, in a file that only an acknowledgement removes. So it outlasts a kill too."""
 
     def __init__(self, say: Callable[[str], None]) -> None:
-        self._say, self._lock, self.size = say, threading.Lock(), 0
+        self._say, self._lock, self.size = say, threading.RLock(), 0
+        self._is_halted = False
         self._unwritten = b""  # The end of the last chunk, if the file didn't take that.
         self.failure: OSError | None = None
 
@@ -108,6 +121,18 @@ class _Spool:
                 os.fsync(file.fileno())
             except OSError as error:
                 self._say(f"{self.path} may be incomplete: {error.strerror}")
+
+    def halt(self) -> None:
+        self._is_halted = True
+        if self._lock.acquire(timeout=GRACE_S):
+            self._lock.release()
+
+    def take_from(self, pipe: BinaryIO) -> bytes:
+        """Read what is ready, unless it could no longer be kept."""
+        with self._lock:
+            if chunk := b"" if self._is_halted or self._file.closed else _read(pipe):
+                self.extend([chunk])
+        return chunk
 
     def extend(self, chunks: Iterable[bytes]) -> None:
         with self._lock:
