@@ -38,7 +38,7 @@ Now a debt notes its folder's file system and inode, and its real path (`client/
 | Its folder | The debt holds |
 | --- | --- |
 | Is among those that the watcher reaches, by identity or by path | Each tap that those name, and the taps that it held before |
-| Is still in its place, and isn't reached | Its own taps, if its watcher has stopped, and this one is new, or the file is missing, or a sign-off is due ([J651](bugs/J651.md)) |
+| Is still in its place, and isn't reached | Its own taps, if its watcher has stopped, and this one is new or the file is missing ([J651](bugs/J651.md)) |
 | Is nowhere to be found | This watcher if the notes share a folder. On the same host and cluster, also if they share a tap's name, or if this watcher is new and the other has stopped. If the watcher has no tap of that name, it holds all its taps |
 
 A copy that is acknowledged under any tap that it holds pays it, since the cluster counts a capture once.
@@ -50,4 +50,4 @@ A copy that is acknowledged under any tap that it holds pays it, since the clust
 | Every debt holds every watcher of its user | Each running watcher owes its open file, so each restart would hold its neighbours' day |
 | Choose one tap for each debt | The notes may owe a sign-off under the old name too, and would give it for a short day |
 
-Other notes are read at a start, and again before each sign-off. So a folder that is moved to a running watcher brings its holds ([J651](bugs/J651.md)).
+One limit remains. Other notes are read only at a start, so a folder that is moved from one watcher to another that is running brings its holds at that one's next start. Reading them before each sign-off was built and undone ([J651](bugs/J651.md)).

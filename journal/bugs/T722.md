@@ -4,5 +4,6 @@
 - **How it showed:** A tap had a watcher for each of two interfaces. One was stopped for good while its file was open, with every packet acknowledged. The file was closed and sent by hand with `--done`. The other watcher then refused to sign off a later day, since that file "is unsent in a folder that is not watched". Notes that release 0.8.0 left behind do the same after an upgrade, however old their file is: it holds the day of the first sign-off and the day before. Nothing is lost, but those days are published late and as unsigned.
 - **Promise:** docs/taps.md says that a watcher holds "the days of the old folder's lost or unsent files". This file has no packet of the day, and was last written before it began.
 - **Cause:** `Owed.look` in `client/spool/unsent_files.py` gives a taken debt today as its `gone_on`, since the file is not among its own. A debt is taken only at the next sign-off, so it always holds one day too many.
-- **Suggested fix:** If the file is still in its place and has no writer, hold only up to the day of its modification time. It could also be dropped if the other notes' mark covers all of the file.
-- **Test:** `tests/finds/taps/t722_a_retired_watchers_file_holds_later_days.py`.
+- **Fix:** The fix of T708 is undone, so a watcher that has run before takes no debt of a file that is still there.
+- **Still open:** A new watcher takes it, and holds every day from the file's first up to its own start. Holding only up to the folder's last change was built and passed its tests, but was dropped, since no time was left for an independent test. It is left to try.
+- **Test:** `test_a_retired_watchers_file_holds_no_day_after_it_was_closed` in `tests/client/test_joined_notes.py`. One case is expected to fail.

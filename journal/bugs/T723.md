@@ -4,5 +4,6 @@
 - **How it showed:** One host had a watcher for each of two taps. West's folder was on a file server, and east's on a local disk. The server hung. At its next sign-off, east's watcher stopped without a word: it signed nothing off and sent no more files until the server came back. It doesn't scan meanwhile either, so a ring buffer's files would go unseen.
 - **Promise:** docs/taps.md says that if a folder can't be read, the watcher says so and carries on with the rest. East's watcher was never given west's folder.
 - **Cause:** Before a sign-off, `join_holds` in `client/spool/holds.py` looks up the folder of every debt in all other notes of the host, on the main thread. A running watcher nearly always has a debt, for its newest file. The folders from which stopped watchers once sent are looked up too.
-- **Suggested fix:** Compare a debt's noted identity and paths with this watcher's folders first, and touch its folder only if it is of one of this watcher's taps. Do that in `_wait_for` or on another thread, so that sending goes on.
-- **Test:** `tests/finds/taps/t723_another_taps_hung_folder_stops_a_watcher.py`.
+- **Fix:** The second fix of J651 is undone, so a running watcher no longer reads other notes.
+- **Still open:** A start still waits for the hung folder, as in release 0.8.0. It is left to try to judge another tap's debt by its noted identity and paths alone, though that can't follow a link.
+- **Test:** `test_a_watcher_touches_no_other_taps_folder_since_that_may_hang` in `tests/client/test_joined_notes.py`. One case is expected to fail.

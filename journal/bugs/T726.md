@@ -4,5 +4,5 @@
 - **How it showed:** Six taps of one host had left a spare spool, each with a file that lacked 500 packets. All rotated at midnight. In three runs, one, two and four of their watchers signed the short day off, and readers were told nothing of those taps. When they rotated two seconds apart, all held the day. The stopped notes had 2,000 sent files. With none, the race was not seen in one run.
 - **Promise:** docs/taps.md says that when a tap gets another folder and the old one stays, the watcher holds the days of the old folder's lost or unsent files, if the old watcher has stopped.
 - **Cause:** `_other_notes` in `client/spool/notes_file.py` takes an exclusive lock to read, and doesn't wait. Notes that another reader has locked pass for a running watcher's. Every watcher of a host reads all notes before its sign-off, so they meet just after midnight.
-- **Suggested fix:** Have readers take turns under one lock for the notes' folder, or show a running watcher by a lock that readers never take.
-- **Test:** `tests/finds/taps/t726_notes_that_are_being_read_pass_for_a_running_watchers.py`.
+- **Still open:** The fix of T708 is undone, so watchers no longer read other notes at midnight, and T708 is open again. Watchers that start together can still meet in this way. It is left to try to have readers take turns under one lock for the notes' folder.
+- **Test:** `test_a_stopped_watchers_notes_hold_their_tap_while_another_watcher_reads_them` in `tests/client/test_joined_notes.py` is expected to fail.

@@ -4,12 +4,16 @@ import os
 import shutil
 import subprocess
 import time
+from contextlib import closing
 from itertools import count
 
+import msgspec
 import pytest
 
 from hypersum.client.cluster import Cluster
 from hypersum.client.send import sending
+from hypersum.client.spool.notes import SentLog
+from hypersum.client.spool.notes_file import NotesFile
 from hypersum.client.upload.exchange import Exchange
 from hypersum.protocol import api
 from tests.client.commands import Traffic, wait_for, write
@@ -192,3 +196,23 @@ def test_files_leave_while_the_one_stamp_is_fetched_but_end_only_after_it(
         sending.send(sending.Sender(client), [path], done=[past_day])
         assert "east" in client.call(api.GetDay(past_day)).signed_off
     assert [event for event in events if event != "shards"] == ["stamp", "end-upload"]
+
+
+@pytest.mark.parametrize("day, is_held", [(MONDAY, True), (TUESDAY, False)])
+def test_an_open_file_holds_its_day_when_it_is_standard_input(tmp_path, day, is_held):
+    path, cluster, usual = write(tmp_path / "a.pcap", Traffic(day).pcap()), NotingCluster(), os.dup(0)
+    with path.open("ab"), path.open("rb") as reader:
+        os.dup2(reader.fileno(), 0)
+        try:
+            result = sending.send(sending.Sender(cluster, "east"), [sending.STDIN], done=[MONDAY])
+        finally:
+            os.dup2(usual, 0)
+            os.close(usual)
+    assert cluster.signed == [("east", MONDAY)] * (not is_held)
+    assert ["still being written" in str(one) for one in result.failures] == [True] * is_held
+
+
+def test_a_plain_sign_off_has_no_field_that_older_nodes_refuse(tmp_path):
+    with closing(SentLog(NotesFile(NotingCluster.config, None, [tmp_path]), MONDAY, print)) as log:
+        for call in log.sign_off("east", MONDAY), api.SignOff("east", MONDAY, since=1):
+            assert "resent_digest" not in msgspec.to_builtins(call)

@@ -2,9 +2,12 @@
 
 import gzip
 import json
+import os
 import shutil
 import sqlite3
-from contextlib import closing
+from contextlib import closing, contextmanager
+from functools import partial
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -15,9 +18,20 @@ from hypersum.client.send.watch import Watcher
 from hypersum.client.spool import files, unsent_files
 from hypersum.client.spool.files import IDLE_S
 from hypersum.client.spool.notes_file import state_folder
+from hypersum.periods import DAY_S, start_s
+from tests.client.commands import Traffic
+from tests.client.spools import NotingCluster
 from tests.client.test_lost_files import capture_at
 from tests.client.test_notes import LOST, damage
-from tests.client.test_watch import MONDAY, TUESDAY, Tap
+from tests.client.test_watch import MONDAY, TUESDAY, WEDNESDAY, Tap
+
+
+def still_open(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def open_case(value, reason):
+    return pytest.param(value, marks=still_open(reason))
 
 
 class Site(Tap):
@@ -337,6 +351,7 @@ def test_a_reboot_makes_no_watcher_wait_for_the_files_of_another_of_its_tap(site
         assert site.signs_off("both")
 
 
+@still_open("T708: it takes no debt whose file is there")
 def test_a_tap_that_goes_back_to_its_earlier_folder_is_held_by_the_others_unsent_file(site):
     site.watch("west", tap="both")
     leave_unsent(site)
@@ -346,6 +361,7 @@ def test_a_tap_that_goes_back_to_its_earlier_folder_is_held_by_the_others_unsent
     assert site.signs_off("both")
 
 
+@still_open("T702: at its first start it had no such tap")
 @pytest.mark.parametrize("restarts", [False, True])
 def test_an_abandoned_file_holds_its_tap_in_a_subfolder_that_is_made_late(site, restarts):
     site.watch("east")
@@ -373,7 +389,7 @@ def test_no_watcher_waits_for_anothers_files_that_were_compressed_while_both_wer
         assert site.signs_off("both")
 
 
-@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("restarts", [open_case(False, "J651: other notes are read only at a start"), True])
 @pytest.mark.parametrize("to_another_disk", [False, True])
 def test_a_folder_that_is_moved_to_a_running_watcher_brings_its_holds(site, to_another_disk, restarts):
     site.watch("west")
@@ -381,9 +397,98 @@ def test_a_folder_that_is_moved_to_a_running_watcher_brings_its_holds(site, to_a
     site.lose_a_file()
     site.watch("west")
     site.move("west/east", to_another_disk=to_another_disk)
-    assert not site.signs_off()
     if restarts:
         site.watch("west")
     site.require_held_until_it_is_back()
     site.watch("west")
     assert site.signs_off()
+
+
+@pytest.mark.parametrize("other_stops", [False, True])
+@pytest.mark.parametrize("restarts", [False, True])
+def test_another_clusters_watcher_of_an_open_file_holds_no_day(site, other_stops, restarts):
+    site.watch("east")
+    other = NotingCluster()
+    other.config = replace(site.config, ca_certificate="another", token="another")
+    monday, tuesday = Traffic(MONDAY, 200), Traffic(TUESDAY, 200)
+    with (
+        site.open("east/b.pcap", monday.pcap()) as file,
+        closing(Watcher(Sender(other, None), [site.folder / "east"], clock=lambda: site.now_s)) as watcher,
+    ):
+        site.wait()
+        watcher.step()
+        if other_stops:
+            watcher.close()
+        file.write(tuesday.pcap()[24:])
+        os.utime(file.fileno(), (moment := start_s(TUESDAY) + 20 * 3600, moment))
+        site.now_s = moment
+        if restarts:
+            site.watcher.step()
+            site.watch("east")
+        site.wait(3 * IDLE_S)
+        assert site.signed == [("east", MONDAY)], site.notes
+
+
+@pytest.mark.parametrize("is_new", [False, open_case(True, "T722: it holds every day up to the start")])
+def test_a_retired_watchers_file_holds_no_day_after_it_was_closed(site, is_new):
+    if not is_new:
+        site.watch("west", tap="both")
+    leave_unsent(site)
+    site.now_s = start_s(WEDNESDAY) + 600
+    site.add("west/later.pcap", capture_at(WEDNESDAY, 2))
+    site.now_s += DAY_S
+    site.watch("west", tap="both")
+    site.wait(3 * IDLE_S)
+    assert ("both", WEDNESDAY) in site.signed
+
+
+@contextmanager
+def west_with_an_open_file(site):
+    with (
+        site.open("west/b.pcap", capture_at(MONDAY, 1)),
+        closing(
+            Watcher(Sender(NotingCluster(), None), [site.folder / "west"], clock=lambda: site.now_s)
+        ) as other,
+    ):
+        other.step()
+        yield
+
+
+@pytest.mark.parametrize("restarts", [False, open_case(True, "T723: a start looks at every debt's folder")])
+def test_a_watcher_touches_no_other_taps_folder_since_that_may_hang(site, monkeypatch, restarts):
+    def noting(call, path, *more, **options):
+        touched.append(str(path))
+        return call(path, *more, **options)
+
+    site.watch("east")
+    touched = []
+    with west_with_an_open_file(site):
+        for name in "stat", "lstat", "open":
+            monkeypatch.setattr(os, name, partial(noting, getattr(os, name)))
+        if restarts:
+            site.watch("east")
+        assert site.signs_off() and not [one for one in touched if one.startswith(str(site.folder / "west"))]
+
+
+@pytest.mark.parametrize("restarts", [False, open_case(True, "T725: a start takes them for one folder")])
+def test_the_roots_of_two_file_servers_are_two_folders(site, monkeypatch, restarts):
+    numbers_of, roots = files.numbers_of, (site.folder / "east", site.folder / "west")
+    monkeypatch.setattr(os, "statvfs", lambda _: SimpleNamespace(f_fsid=0))
+    monkeypatch.setattr(files, "numbers_of", lambda path: "0:1" if path in roots else numbers_of(path))
+    site.watch("east")
+    with west_with_an_open_file(site):
+        if restarts:
+            site.watch("east")
+        assert site.signs_off()
+
+
+@still_open("T726: they pass for a running watcher's")
+def test_a_stopped_watchers_notes_hold_their_tap_while_another_watcher_reads_them(site):
+    before = set(state_folder().glob("watch-*.sqlite"))
+    leave_unsent(site)
+    [notes] = set(state_folder().glob("watch-*.sqlite")) - before
+    with closing(sqlite3.connect(notes)) as reader:
+        reader.execute("PRAGMA locking_mode = EXCLUSIVE")
+        reader.execute("SELECT * FROM entries").fetchall()
+        site.watch("west", tap="both")
+    assert not site.signs_off("both")

@@ -251,8 +251,8 @@ class Sender:
                 file = stack.enter_context(FileIO(0, closefd=False) if path == STDIN else FileIO(path))
                 if stat.S_ISREG(os.fstat(file.fileno()).st_mode) and file.tell() == 0:
                     body: FileSource | Body = (source := stack.enter_context(self.source_of(file)))
-                    if not _names_a_descriptor(path):
-                        stamp, was_open = Stamp.of(source.status), source.state.is_open
+                    stamp = None if _names_a_descriptor(path) else Stamp.of(source.status)
+                    was_open = source.state.is_open
                 else:
                     body = self.pipes.body(path, file, self.on_note)
                 ack = self.upload_body(path, tap, body, stamp, on_sent=on_sent)
@@ -383,6 +383,9 @@ class _Batch:
                     self._sender.on_note(f"{refusal} not all of its files were acknowledged")
                 elif item := next((item for item in found if item.holds(tap, day, now_s)), None):
                     self.fail(HypersumError(f"{refusal} {item.path} {item.reason}; then send again"))
+                elif path := next((one.path for one in outcomes if _may_add_to(one, tap, day)), None):
+                    reason = "is still being written: let it be closed"
+                    self.fail(HypersumError(f"{refusal} {path} {reason}; then send again"))
                 elif self._sender.tap or tap in taps:
                     self._sender.sign_off(api.SignOff(tap, day, since=stamp.commit, stamp=stamp))
         known = taps | waiting_taps
@@ -450,6 +453,12 @@ def _without_captures(paths: Sequence[Path], outcomes: Iterable[Outcome]) -> Ite
                 folders.clear()
             elif not folders:
                 yield folder
+
+
+def _may_add_to(outcome: Outcome, tap: str, day: str) -> bool:
+    """Whether it was open, and came as standard input or the like, which can't be looked at again."""
+    days = outcome.result.days if isinstance(outcome.result, Ack) else ()
+    return outcome.was_open and not outcome.stamp and outcome.tap == tap and min(days, default="") <= day
 
 
 def _may_grow(path: Path, stamp: Stamp, looked_s: float, *, cut_short: bool) -> bool:

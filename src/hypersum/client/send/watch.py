@@ -54,7 +54,6 @@ PEEK_S = 0.125
 PAUSE_S = 5.0  # After an outage.
 UNDER_WAY_S = 0.25  # Between tries of a sign-off, while another upload of its tap holds that up.
 DENIED_S = 30.0  # A refusal of the token must last this long, since a node may not have heard of it yet.
-STARTING_S = 30.0  # After a reboot, a tap's other watchers may begin so much later.
 COVERED_S = 60  # A writer whose file ends so near midnight may have rotated there.
 
 
@@ -101,7 +100,6 @@ class Watcher:
         self._finished: set[tuple[str, str]] = set()
         self._refusals: dict[tuple[str, str], _Refusal] = {}
         self._scans, self._stepped_s, self._ticked_s = 0, clock(), time.monotonic()
-        self._begun_s = clock()
         self._denied_s: float | None = None
         # While closed files are being sent: each one's outcome, what a scan knew of it, and the time.
         self._outcomes: SimpleQueue[tuple[Outcome, WatchedFile, float] | Exception | None] | None = None
@@ -396,10 +394,6 @@ class Watcher:
         agreed, self._finished = finished & self._finished, finished
         self._finished -= (waiting := {p for p, one in self._refusals.items() if self._clock() < one.retry_s})
         if agreed := agreed - waiting:
-            if abs(self._clock() - self._begun_s) < STARTING_S and self._log.lacks_holds(today):
-                return
-            if self._log.take_holds(today):
-                self._owed.load_debts(self._clock())
             self._ask_writers(list(self._files))  # One may have been opened again, and not yet written.
         for tap, day in (pair for pair in sorted(agreed) if self._is_finished(*pair)):
             try:

@@ -1,5 +1,4 @@
 """At each start, a watcher takes what holds sign-offs in its folders from all the other notes of them.
-It does so again before each sign-off, since folders move and watchers stop.
 
 A debt goes with its folder, however that is named or reached, and holds every tap that it may be of. If
 nothing shows where the folder is now, it holds each watcher that may have it. If its folder has been
@@ -22,6 +21,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from hypersum.capture.files import uncompressed_name
+from hypersum.client.spool.copies import Copy
 from hypersum.client.spool.files import ANY_TAP, day_at
 from hypersum.client.spool.folders import Folder, Folders
 from hypersum.client.spool.notes_file import (
@@ -63,8 +63,7 @@ class _Debt(NamedTuple):
 class _Placing:
     """Where debts lie among a watcher's folders."""
 
-    def __init__(self, folders: Folders, *, is_start: bool) -> None:
-        self._is_start = is_start
+    def __init__(self, folders: Folders) -> None:
         self._folders, self._find, self._at = folders, cache(folders.find), cache(Folder.at)
 
     def _folder_of(self, debt: _Debt) -> Folder | None:
@@ -85,8 +84,7 @@ class _Placing:
             return False
         if self._is_in_place(debt):  # Its watcher may only be slower to start, if both have run before.
             is_missing = debt.fields.get("gone_on") or not _is_there(debt.path)
-            is_left = is_first or is_missing or not self._is_start
-            return bool(is_idle and is_left and debt.taps & self._folders.taps)
+            return bool(is_idle and (is_first or is_missing) and debt.taps & self._folders.taps)
         may_have_moved = is_first and is_idle and bool(self._folder_of(debt))
         return is_shared or bool(debt.taps & self._folders.names) or may_have_moved
 
@@ -108,7 +106,7 @@ class _Placing:
         return _Debt((tap, debt.key[1]), debt.inode, path, msgspec.to_builtins(fields))
 
 
-def join_holds(file: NotesFile, entries: Entries, today: str, *, is_start: bool) -> list[Any]:
+def join_holds(file: NotesFile, entries: Entries, today: str) -> list[Any]:
     """Add other notes' holds to `entries`, and return the rows of their disks."""
     is_first, is_upgrade = (OWNER, b"") not in entries, (OWNER, b"") in entries and (NAME, b"") not in entries
     # Hosts that share a home folder may have the same paths. But a container may have been made anew.
@@ -118,9 +116,8 @@ def join_holds(file: NotesFile, entries: Entries, today: str, *, is_start: bool)
     same_cluster = (one for one in others if _is_local(file, one) and file.owner.has_cluster_of(one.owner))
     taken = {key for one in same_cluster for key in one.entries if key[0] == TAKEN}
     name, own = entries.setdefault((NAME, b""), file.path.name.encode()), list(_debts_in(entries))
-    placing, gone = _Placing(file.folders, is_start=is_start), taken if is_start else set()
-    given_up = {one.content: one for one in own if one.mark(name) in gone}
-    debts = [placing.as_own(one) for one in own if one.mark(name) not in gone]
+    placing, given_up = _Placing(file.folders), {one.content: one for one in own if one.mark(name) in taken}
+    debts = [placing.as_own(one) for one in own if one.mark(name) not in taken]
     if given_up:
         entries[NAME, b""] = secrets.token_hex(8).encode()  # Those that come back are not taken.
     disks = list[Any]()
@@ -186,11 +183,26 @@ def _debts_in(entries: Entries) -> Iterator[_Debt]:
                     yield _Debt(msgspec.convert(json.loads(key), tuple[str, int]), inode, path, fields)
 
 
+def _later_look(*looks: dict[str, Any]) -> dict[str, Any] | None:
+    """Two watchers may have seen one file at two lengths, while it grew."""
+    if not any(one.get("gone_on") or one.get("is_refused") for one in looks):
+        with suppress(KeyError, msgspec.ValidationError):
+            for later, earlier in looks, looks[::-1]:
+                new, old = (msgspec.convert(one["copy"], Copy) for one in (later, earlier))
+                if new.modified_ns >= old.modified_ns and new.covers(old):
+                    return later
+    return None
+
+
 def _store(debts: list[_Debt], entries: Entries) -> None:
     joined = dict[tuple[str, int], dict[int, dict[str, Any]]]()
     for debt in debts:
         copies = joined.setdefault(debt.key, {})
-        if copies.setdefault(debt.inode, debt.fields).get("copy") != debt.fields.get("copy"):
+        if (first := copies.setdefault(debt.inode, debt.fields)).get("copy") == debt.fields.get("copy"):
+            continue
+        if later := _later_look(first, debt.fields):
+            copies[debt.inode] = later | {"taps": sorted({*first["taps"], *debt.fields["taps"]})}
+        else:
             copies[min([0, *copies]) - 1] = debt.fields
     for key in [key for key in entries if key[0] == DEBTS]:
         del entries[key]

@@ -21,7 +21,7 @@ import msgspec
 from hypersum.capture.census import SHARED_START
 from hypersum.client.spool.files import ANY_TAP, Disk, Stamp
 from hypersum.client.spool.holds import join_holds
-from hypersum.client.spool.notes_file import HOLDS, OWNER, TAKEN, UNREAD, Entries, NotesFile, Rows
+from hypersum.client.spool.notes_file import HOLDS, OWNER, UNREAD, Entries, NotesFile, Rows
 from hypersum.client.spool.openings import IDENTITY_DIGITS, forms_of
 from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
@@ -94,35 +94,15 @@ class SentLog:
             held = "" if is_whole else f", and days up to {today} need `send --done`"
             self._fail(error, f"files are sent again{held}")
         self._load(defaultdict(list, rows))
-        self._join_holds(today, is_start=True)
+        saved = dict(self.entries), dict(self._disks)
+        self._load(defaultdict(list, disks=join_holds(file, self.entries, today)))
+        self._place_disks()
+        self._is_saved &= saved == (self.entries, self._disks)
         self.entries[OWNER, b""] = msgspec.json.encode(file.owner)
         if not is_whole:
             self.entries[UNREAD, b""] = today.encode()
         self.catch_up()
         self.sync()
-
-    def _join_holds(self, today: str, *, is_start: bool) -> bool:
-        """Return whether that has changed them."""
-        saved = dict(self.entries), dict(self._disks)
-        self._load(defaultdict(list, disks=join_holds(self._file, self.entries, today, is_start=is_start)))
-        self._place_disks()
-        self._is_saved &= (is_same := saved == (self.entries, self._disks))
-        return not is_same
-
-    def lacks_holds(self, today: str) -> bool:
-        """Return whether `take_holds` would take a debt."""
-        self._file.find_folders()
-        join_holds(self._file, entries := dict(self.entries), today, is_start=False)
-        return any(kind == TAKEN for kind, _ in entries.keys() - self.entries.keys())
-
-    def take_holds(self, today: str) -> bool:
-        """Take those of folders that have come here or been abandoned. Return whether there were any."""
-        self._file.find_folders()
-        if has_changed := self._join_holds(today, is_start=False):
-            self._retry_s = 0
-            self.catch_up()
-            self.sync()
-        return has_changed
 
     def _place_disks(self) -> None:
         """A disk holds the taps of the folders on it, whatever they were called when it was noted."""
@@ -297,7 +277,13 @@ class SentLog:
             beginning = name if held.length >= SHARED_START else str(name)[:IDENTITY_DIGITS]
             digest = digest_with(digest, beginning, held.length, held.own_resent)
         return api.SignOff(
-            tap, day, ended=True, since=since, resent=resent, resent_packets=packets, resent_digest=digest
+            tap,
+            day,
+            ended=True,
+            since=since,
+            resent=resent,
+            resent_packets=packets,
+            resent_digest=digest or None,
         )
 
     def _put_day(self, tap: str, day: str, *, signed: bool) -> None:
@@ -375,16 +361,13 @@ class Table(Mapping[K, V], Generic[K, V]):
     """A mapping that is kept in the notes. It is JSON, since a damaged time may not fit in 64 bits."""
 
     def __init__(self, log: SentLog, kind: str, key_type: type[K], value_type: type[V]) -> None:
-        self._log, self._kind, self._key_type, self._value_type = log, kind, key_type, value_type
-        self.load()
-
-    def load(self) -> None:
+        self._log, self._kind = log, kind
         self._values: dict[K, V] = {}
-        for (other, key), value in self._log.entries.items():
-            if other == self._kind:
+        for (other, key), value in log.entries.items():
+            if other == kind:
                 with suppress(msgspec.DecodeError, TypeError, ValueError):
-                    decoded = msgspec.json.decode(value, type=self._value_type)
-                    self._values[msgspec.convert(json.loads(key), self._key_type)] = decoded
+                    decoded = msgspec.json.decode(value, type=value_type)
+                    self._values[msgspec.convert(json.loads(key), key_type)] = decoded
 
     def __getitem__(self, key: K) -> V:
         return self._values[key]

@@ -102,7 +102,9 @@ class NotesFile:
             machine = _MACHINE_ID.read_bytes()
         with suppress(OSError):
             places = sorted(map(identity_of, reals))
-        self._given, self._places, self.folders = folders, places, Folders(folders, tap)
+        self.folders = Folders(folders, tap)
+        near = {one.identity for one in (*self.folders.all, *self.folders.above)}
+        self._near = {digest_of(places), *map(digest_of, near), *(digest_of([place]) for place in near)}
         self.owner = owner = Owner(
             _digest_of_folders(tap, reals),
             digest_of(config.ca_certificate),
@@ -119,9 +121,6 @@ class NotesFile:
         self._has_tables = False
         self._superseded: Path | None = None
         self._is_unread = False  # Then it may have holds that writing would destroy.
-
-    def find_folders(self) -> None:
-        self.folders = Folders(self._given, self.folders.tap)
 
     def read(self, rows: Rows) -> bool:
         """Fill `rows`, and return whether this file has just those.
@@ -179,9 +178,7 @@ class NotesFile:
 
     def shares_a_folder(self, other: Owner | None) -> bool:
         """Whether one of its folders is, holds or lies in one of these. 0.7.0 noted only `spool`."""
-        near = {one.identity for one in (*self.folders.all, *self.folders.above)}
-        digests = {digest_of(self._places), *map(digest_of, near), *(digest_of([place]) for place in near)}
-        return bool(other and digests & {other.spool, *other.places})
+        return bool(other and self._near & {other.spool, *other.places})
 
     def connect(self) -> sqlite3.Connection:
         """Return the database, for writing."""

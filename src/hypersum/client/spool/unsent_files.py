@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from hypersum.capture.compression import MAGIC_BYTES, Content, codec_of
 from hypersum.capture.files import uncompressed_name
+from hypersum.client.spool.copies import Copy
 from hypersum.client.spool.files import AHEAD_S, ANY_TAP, Stamp, day_at, is_set_aside
 from hypersum.client.spool.folders import Folder
 from hypersum.client.spool.notes import SentLog, Table
@@ -32,31 +33,6 @@ ROOM = bytes(2048)  # More zeros than a usual packet can end with.
 
 CaptureKey = tuple[str, int]  # Its tap, and its first packet's time in microseconds, or 0 if it has none yet.
 Beginning = tuple[str, int, str]  # The same, and that packet's identity.
-
-
-class Copy(Struct, frozen=True):
-    codec: str
-    size: int
-    modified_ns: int
-    length: int  # Of its content, or 0 if it is compressed and hasn't been measured.
-    head: str = ""  # If known: see `FirstPackets`.
-    has_room: bool = False  # It ends in reserved zeros, so it can gain packets without growing.
-
-    def is_dated_as(self, other: "Copy") -> bool:
-        """Compressors keep a file's time. A whole second may be a rounded one, and shows nothing."""
-        is_telling = bool(self.modified_ns % 10**9) or self.size == other.size
-        return self.modified_ns == other.modified_ns and is_telling
-
-    def covers(self, other: "Copy") -> bool:
-        if self.head and not self.head.startswith(other.head):
-            return False
-        if not other.size:  # Its size was taken just before its first packets came.
-            return True
-        if self.has_room and self.modified_ns < other.modified_ns:
-            return False
-        if self.length and other.length:
-            return self.length >= other.length
-        return self.size >= other.size if self.codec == other.codec else self.is_dated_as(other)
 
 
 class Debt(Struct, frozen=True):
@@ -143,11 +119,6 @@ class Owed:
             for copy in copies.values()
         }
         self._sights: list[Sight] = []  # At the last look.
-
-    def load_debts(self, now_s: float) -> None:
-        """Call this once the notes have taken others' holds."""
-        self._debts.load()
-        self.look(self._sights, now_s)
 
     def recall(self, tap: str, path: Path, stamp: Stamp) -> Sight:
         """Meet a file that was sent before this start, and read it only if the notes lack its length."""
