@@ -499,7 +499,7 @@ A reader who wrote none of them checked every change to an existing test since 3
 | --- | --- |
 | `test_another_taps_copy_hides_no_overlap` passed over any refusal | Weaker, since a needless refusal of the copy passed. Only the order that is expected to fail may be refused now |
 | `test_nor_does_it_go_through_many_files_under_two_names` pauses its link at each rotation | It follows a changed promise: the old files are refused at the sixth ([J501](bugs/J501.md)). Both limits stand, and two new tests hold the old kind of files to the new limit |
-| The other watcher starts in `test_a_reboot_makes_no_watcher_wait…` | The old test was wrong, since it asserted [T708](bugs/T708.md). Its history is now a test that demands the hold, and then the sign-off |
+| The other watcher starts in `test_a_reboot_makes_no_watcher_wait…` | The old test was wrong, since it asserted [T708](bugs/T708.md). Its history is now a test that demands the hold, and is expected to fail |
 | Two tests of mending poll through `is_mended` | As strict. They relied on [O701](bugs/O701.md)'s false success, and accept only the error that replaced it. The later assertions stand |
 | The expected failures of H505, H606, J301, J305, O421, O624, P525, R623, R624 and T142 | Each old case now passes, with the same assertion or a stricter one. Most have a narrower expected failure beside them |
 | `Days.send` passes an acknowledgement's runs on | A watcher does so too. No expectation changed |
