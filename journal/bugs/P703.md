@@ -6,7 +6,8 @@
 - **Cause:** The first file ends with one queue's batch, and the second begins with the other's copies of it. If nearly all have pairs, `Matching` in `plan/matching.py` takes them for a restart's overlap. Otherwise `are_shared` finds its eight frames. Neither asks whether those packets come only once in each file, while all around them come twice.
 - **Fix:** Two files with at most 1 ms in common are a rotation if three quarters of the frames that both have there come no more often in all than the median frame around it (`are_parted_copies`). If a quarter of each file's frames in that time aren't common, it is enough that an eighth of those around come so often.
 - **Wrong guess:** That all of them must. A link's frames that come again by chance then hid the rotation.
-- **Cost:** Behind a mirror, an overlap that brief counts twice if the writers have between them dropped half of each common packet's copies. Two random taps that 0.8.0 had right now go wrong. Both have files of 6 to 40 packets, out of order behind a mirror, with a real overlap of 5: one counts it twice, and one has a file refused. The rule's own answers were right in both, so the old result probably rested on a rotation that passed for a restart.
+- **Cost:** Behind a mirror, an overlap that brief counts twice if the writers have between them dropped half of each common packet's copies.
+- **A regression on the way:** The rule at first hid that the two files have frames in common, so the rotation's neighbour passed for a second writer. A real overlap of five packets beside it then counted twice or was refused.
 - **Still open:** Files that are over 1 ms out of order, or a mirror that repeats under an eighth of the packets, are judged as before. Wider limits are left to try, at the cost of more brief overlaps that count twice.
-  A tester's random taps mix mirrors of up to six ports, bursts of equal frames, floods, coarse clocks and disorder. Of 100 with only plain rotations, 20 still lose packets or have a file refused, against 21 in release 0.8.0. Of 100 with a restart, 38 are wrong or refused in both. Those weren't traced.
+  A tester's random taps mix mirrors of up to six ports, bursts of equal frames, floods, coarse clocks and disorder. Of 100 with only plain rotations, 20 still lose packets or have a file refused, against 21 in release 0.8.0. Of 100 with a restart, 36 are wrong or refused, against 38. Those weren't traced.
 - **Test:** `test_a_rotation_behind_a_mirror_with_two_queues_loses_none` in `tests/client/test_rotating_writers.py`, and the test after it, which has an expected failure.

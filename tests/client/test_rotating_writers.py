@@ -1,10 +1,13 @@
 """A restart's overlap counts once though its writers rotate within it, or a mirror multiplies it."""
 
+from contextlib import suppress
 from itertools import permutations
 
 import pytest
 
+from hypersum.errors import Refused
 from tests.capture import wire
+from tests.client.copies import with_days
 from tests.client.test_overlaps import count_as, either_order, later, need_separate
 from tests.client.test_real_writers import numbered
 from tests.client.test_shared_packets import NOON_US, link, merged
@@ -131,3 +134,33 @@ def test_nor_is_one_refused_if_only_some_packets_are_mirrored(every, order):
 def test_two_restarts_with_a_short_file_between_them_count_once():
     packets = numbered(5800, 500_000)
     count_as([packets[:3800], packets[3200:4920], later(packets[4900:], 2)], packets)
+
+
+@pytest.mark.parametrize(
+    "may_refuse",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=Refused, reason="P706: it passes for two writers"),
+        ),
+    ],
+)
+def test_a_quiet_restart_under_a_new_name_does_not_count_twice(may_refuse):
+    async def scenario(days):
+        for first, name, skew_us in sorted(files):
+            with suppress(*[Refused] * may_refuse):
+                data = wire.pcap(later(packets[first : first + 12], skew_us))
+                await days.send(data, name=f"{name}-{100_000 + first}.pcap")
+        assert max((await days.packets()).values()) == 1
+
+    packets = numbered(150, 5_000_000)
+    files = [*((at, "old", 0) for at in range(0, 96, 12)), *((at, "new", 1) for at in range(54, 150, 12))]
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("rotation", [2010, 2025, 2040])
+def test_a_rotation_amid_a_mirrors_copies_shows_no_second_writer(rotation):
+    """So the brief overlap at that file's other end is still left out."""
+    packets = through_two_queues(1)
+    count_as([packets[rotation:], packets[:1962], packets[1957:rotation]], packets)

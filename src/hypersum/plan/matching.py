@@ -332,6 +332,10 @@ class Matching:
         ours, theirs = (own["time_us"] for own in self._first_pairs)
         return len(np.unique(ours[ours == theirs])) >= ENOUGH_MARKS
 
+    def goes_on_from_a_run(self) -> bool:
+        """Whether the pairs would be left out, had their writers not overlapped for so long already."""
+        return self._writers == Writers.LASTING and _frames(self._rare[~self._rare["is_broadcast"]]) > 1
+
     def _is_one_enough(self) -> bool:
         """Whether their one pair can't be a mirror's two copies, which a rotation has parted."""
         new, old = sorted(self._sides, key=lambda side: side.end)

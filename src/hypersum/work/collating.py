@@ -177,7 +177,7 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
     if may_be_rotation and await asyncio.to_thread(
         are_parted_copies, own.timely, other.timely, job.common_us
     ):
-        return replace(nothing, is_apart=True)
+        return replace(nothing, is_apart=True, is_doubtful=True)
     ours, theirs = (
         one[(first_us <= one["time_us"]) & (one["time_us"] <= last_us)] for one in (own.timely, other.timely)
     )
@@ -195,7 +195,7 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
                 is_proven = await _goes_on_beside(pieces, segment, job, common)
             if holds and is_proven and not (matching.is_converted or job.other.separate):
                 return replace(nothing, common=common)
-            if is_proven or matching.is_long():
+            if is_proven or matching.is_long() or matching.goes_on_from_a_run():
                 return replace(nothing, is_shared=True)
     if await asyncio.to_thread(share_a_stray, ours, theirs, job.own_us, job.other_us):
         return replace(nothing, is_shared=True)
