@@ -107,3 +107,16 @@ def test_a_taps_gap_on_an_earlier_day_hides_no_outage_behind_it(off):
         east = tuple(500 * up + 4000 * on for up, on in zip(is_up, is_on, strict=True))
         store.publish(day, hours, {"west": TapHours((9000,) * 24, 1), "east": TapHours(east, 1)})
     assert [(f.address, f.hours) for f in news(store, THIRD, site=HOME)] == [(HOST, [*range(10, 16)])]
+
+
+def test_a_quiet_tap_explains_its_hosts_silence_on_a_holiday_too():
+    store = Memory(tile_cells=2000)
+    for day in WEEKDAYS:
+        others, sent = (
+            3000 if day == THIRD else 9000,
+            [2000 * (day != THIRD or not 10 <= h < 16) for h in HOURS],
+        )
+        west, own = cells("10.0.1.1", "10.0.0.5", others), cells(HOST, "10.0.0.6", 2000)
+        taps = {"west": TapHours((others,) * 24, 1), "east": TapHours((*sent,), 1)}
+        store.publish(day, {hour: [west, *[own] * bool(sent[hour])] for hour in HOURS}, taps)
+    assert [f.address for f in news(store, THIRD, site=HOME)] == ["east"]

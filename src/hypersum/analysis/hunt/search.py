@@ -307,7 +307,8 @@ class _Search:
         today = [
             e for e in events if e.day == 0 and (e.rule != "silence" or e.is_inside or not writer.has_home)
         ]
-        if unheard := {event for event in today if event.rule == "silence" and may_hide(quiet, event)}:
+        earlier = [manifest for view in history.views[1:] for manifest in view.manifests.values()]
+        if unheard := {e for e in today if e.rule == "silence" and may_hide(quiet, earlier, e)}:
             names = {event.range for event in unheard}
             self.on_baseline(f"{history.name()}: silent addresses put down to quiet taps: {len(names):,}")
         today = [event for event in today if event not in unheard]

@@ -72,13 +72,19 @@ def tap_outages(
     return of_day(manifest, past)
 
 
-def may_hide(quiet: Sequence[Finding], silence: Event) -> bool:
+def may_hide(quiet: Sequence[Finding], earlier: Sequence[Manifest], silence: Event) -> bool:
     """Whether quiet taps have half of a silence's hours, and lack half as many packets as it does."""
+
+    def usual(tap: Finding) -> int:
+        """Its `baseline` shrinks on a holiday, but a silence's doesn't."""
+        days = (old.taps[tap.address].packets for old in earlier if tap.address in old.taps)
+        return max([tap.baseline, *(sum(own[hour] for hour in tap.hours) for own in days)])
+
     hours = set(silence.hours)
     during = [tap for tap in quiet if not hours.isdisjoint(tap.hours)]
     during = [tap for tap in during if not tap.recurring or (tap.since and silence.run)]
     shared = hours.intersection(hour for tap in during for hour in tap.hours)
-    lacking = sum(tap.baseline - tap.value for tap in during)
+    lacking = sum(usual(tap) - tap.value for tap in during)
     return 2 * len(shared) >= len(hours) and 2 * lacking >= silence.score * SILENT_TOTAL * len(shared) / len(
         hours
     )
