@@ -4,6 +4,7 @@ import itertools
 import shutil
 from datetime import date, timedelta
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -466,3 +467,28 @@ def test_a_run_that_another_overtakes_during_its_listing_begins_no_life(site, da
     (slow := Archive(tmp_path)).all_entries = overtaken
     all_sound(copy_days(site.client, day, slow))
     assert not manifest(tmp_path, day).other_lives
+
+
+@pytest.mark.parametrize("has_withdrawn", [False, True])
+def test_a_taken_back_day_keeps_its_sign_offs_in_the_archive_while_a_late_file_waits(
+    site, day, tmp_path, has_withdrawn
+):
+    def with_late_file(one):
+        """The cluster then lists no signers, since some may vouch for that file too."""
+        return replace(one, version=one.version and replace(one.version, signed_off=()))
+
+    def call(asked, *args, call=site.client.call, **options):
+        answer = call(asked, *args, **options)
+        return list(map(with_late_file, answer)) if isinstance(asked, api.ListVersions) else answer
+
+    site.send(day, 1)
+    site.call(api.SignOff("tap1", day))
+    site.archive(day, tmp_path)
+    site.call(api.Delete(day))
+    site.take_back(day, tmp_path)
+    if has_withdrawn:
+        site.call(api.WithdrawSignOff("tap1", day))
+    with patch.object(site.client, "call", call):
+        site.archive(day, tmp_path)
+    assert manifest(tmp_path, day).signed_off == manifest(site.store, day).signed_off
+    assert manifest(tmp_path, day).signed_off == (() if has_withdrawn else ("tap1",))

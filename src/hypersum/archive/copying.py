@@ -21,6 +21,7 @@ from hypersum.archive.runs import (
 )
 from hypersum.client.cluster import Cluster
 from hypersum.errors import Corrupt, HypersumError, NotFound
+from hypersum.plan import records
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from hypersum.store.folder import CATALOG_FILE
@@ -125,7 +126,18 @@ def _entry_for(cluster: Cluster, archive: Archive, version: api.Version, entries
     return new
 
 
-def _as_taken(archive: Archive, day: api.HeldDay, entries: list[Entry]) -> tuple[Entry, api.Version] | None:
+def _signers(cluster: Cluster, version: api.Version) -> tuple[str, ...]:
+    """While a late file is unpublished, only the manifest has those with which the day came back."""
+    if not version.signed_off:
+        with suppress(Corrupt, NotFound):
+            manifest = records.decode_manifest(cluster.part(root := version.snapshot.manifest), root.ref)
+            return tuple(sorted(manifest.without_sign_offs(version.snapshot.withdrawn).signed_off))
+    return version.signed_off
+
+
+def _as_taken(
+    cluster: Cluster, archive: Archive, day: api.HeldDay, entries: list[Entry]
+) -> tuple[Entry, api.Version] | None:
     """Return the entry that an unchanged matrix came from, and its version with that entry's blobs."""
     origin = Entry.parse(day.same_as)
     if not (day.version and origin and (found := [one for one in entries if one.digest == origin.digest])):
@@ -136,9 +148,8 @@ def _as_taken(archive: Archive, day: api.HeldDay, entries: list[Entry]) -> tuple
     last = [entry for entry in entries if entry.life == day.version.life][-1:]
     if any(e.version > own.version or archive.version(e).snapshot.manifest != old.manifest for e in last):
         return None
-    return found[-1], replace(
-        day.version, snapshot=replace(own, manifest=old.manifest, measured=old.measured)
-    )
+    snapshot = replace(own, manifest=old.manifest, measured=old.measured)
+    return found[-1], replace(day.version, snapshot=snapshot, signed_off=_signers(cluster, day.version))
 
 
 def _with_archived_bytes(
@@ -170,7 +181,7 @@ def _copy(
     day = replace(day, version=with_archived_caveats(archive, day, entries))
     assert day.version
     with suppress(Corrupt, NotFound):
-        if taken := _as_taken(archive, day, entries):
+        if taken := _as_taken(cluster, archive, day, entries):
             origin, version = taken
             outcome.checked_bytes = archive.read_back(origin, pool.map) if check else 0
             last = [entry for entry in entries if entry.life == version.life][-1:]
