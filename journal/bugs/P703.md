@@ -11,6 +11,7 @@
 - **Cost:** Where the two can't be told apart, the rotation is preferred, so more brief overlaps count twice in silence on a link that repeats frames.
   Of the tester's 100 restarts, 37 are wrong or refused instead of 34. Of those, 32 count too many instead of 18, mostly where packets were lost or refused before. Seven that were exact now count 2 to 20 packets twice. Of 100 slicings, 27 are wrong instead of 29, and 22 count too many instead of 12. Of 50 taps that were cut twice, 6 are wrong instead of 5.
   In `experiments.overlap_rules` with 60 seeds, "restart, mirror" counts twice in 3 instead of 0, "restart, flood" in 9 instead of 6, and "cut twice" has one refusal instead of none. The other 14 families are unchanged.
+  Of another tester's 340 overlaps behind mirrors that repeat all, some or no packets, 58 count twice, as many as under the first fix, against 48 wrong in release 0.8.0. The 11 that only that release gets right have two to five packets.
   A rotation that parts copies on a quiet link takes up to three more readings of both files.
 - **Still open:** Of the 36, 34 have a clock that ticks every 100 µs or slower, and 30 have a whole file that lasts under 2 ms. Most are refused as a part or a merge of their neighbours, as in release 0.7.0. The rule for merges doesn't heed that a reading has found two files to be a rotation, which is left to try.
 - **Test:** `test_a_rotation_behind_a_mirror_with_two_queues_loses_none` in `tests/client/test_rotating_writers.py`, and the four tests after it. `test_one_writers_rotations_behind_a_random_mirror_lose_none` fails on 9 of its 60 seeds without the rule, and on one with it. That seed and the two tests after it are expected failures. Its shortest mean gap is 20 µs, since at 5 µs its files last about 1 ms, and one more was refused as a merge.

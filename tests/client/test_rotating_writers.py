@@ -203,3 +203,18 @@ def test_a_rotation_amid_a_mirrors_copies_shows_no_second_writer(rotation):
     """So the brief overlap at that file's other end is still left out."""
     packets = through_two_queues(1)
     count_as([packets[rotation:], packets[:1962], packets[1957:rotation]], packets)
+
+
+@either_order
+def test_an_overlap_within_one_tick_counts_once_though_a_few_packets_are_mirrored(order):
+    packets = numbered(6000, 500)
+    packets = [one._replace(time_us=one.time_us // 10**6 * 10**6) for one in merged(packets, packets[::5])]
+    count_as([packets[:4000], packets[3000:]][::order], packets)
+
+
+@either_order
+def test_a_brief_overlap_counts_once_though_only_the_packets_around_it_are_mirrored(order):
+    packets = numbered(3000, 20)
+    stream = merged(packets, [one for at, one in enumerate(packets) if at // 50 % 3])
+    first = stream.index(packets[1505])
+    count_as([stream[: first + 40], later(stream[first:], 1)][::order], stream)
