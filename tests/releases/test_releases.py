@@ -21,7 +21,7 @@ from tests.releases.archives import unpack
 from tests.releases.stores import DAY, NEXT_DAY, SETTINGS, make_blank_cluster
 
 # Listed, not searched for, so that an archive can't go missing unnoticed.
-RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0"]
 FIRST = ["north/first.pcap", "south/second.pcapng.gz"]
 SECOND = [*FIRST, "north/third.erf"]
 UNPUBLISHED, GROWN = "south/fourth.pcap", "north/grown.pcap"
