@@ -507,4 +507,5 @@ A reader who wrote none of them checked every change to an existing test since 3
 | `test_a_restores_doubt_reaches_the_archive…` waits until the node's label knows of the last upload | It failed in two of five runs, since it raced with a heartbeat. Its assertions stand. The race is a bug, [O761](bugs/O761.md), with an expected failure of its own. This reader made that change |
 | The plant `salvage-drops-receipts` is sought until it breaks P1 or an invariant | Slightly weaker, since that need no longer be the first complaint. The old test was wrong, as the first depends on the schedule. The pattern and the 200 seeds stand |
 | New tests of [R705](bugs/R705.md), [T702](bugs/T702.md), [T708](bugs/T708.md), [J651](bugs/J651.md) and [H604](bugs/H604.md) became expected failures, wholly or in part | Weaker, but true: those fixes caused worse bugs, and were undone or narrowed. Inputs and final assertions stand, and each mark is strict. H604's old cases with two listed taps now list one, and its order `copy old new` with both is the expected failure |
-| The scripts of H601, H603, H604, H702, O623, O701 to O710, O721, P701 to P704, P706, R701 to R706, R724, T701 to T708 and T721 to T723 gave way to tests, as those of O624, P521, P524, P525 and R531 had | Each test has its script's case. Those of P706, T702, T703 and T708 are expected failures. T723's notes which paths are touched, with no hung server. O721's imitates the late file in the cluster's answer. Only those of O623, O701, O704 to O707, O710, O721, T705 and T707 use real nodes, and H603's brings the lost file back without an upload |
+| O705's expected failure demands a refusal, and then the right matrix from the home | Stricter. `take_in` and `Days` only gained a field each |
+| The scripts of H601, H603, H604, H702, O623, O701 to O710, O721, P701 to P704, P706, P731, P732, R701 to R706, R724, T701 to T708, T721 to T723, T725 and T726 gave way to tests, as those of O624, P521, P524, P525 and R531 had | Each test has its script's case. Those of P706, T702, T703, T708 and T726 are expected failures. T723's notes which paths are touched, with no hung server. O721's imitates the late file in the cluster's answer. Only those of O623, O701, O704 to O707, O710, O721, T705 and T707 use real nodes, and H603's brings the lost file back without an upload |

@@ -90,3 +90,17 @@ def test_one_writers_rotation_between_two_interfaces_turns_loses_nothing(turn, b
 def test_an_overlap_on_both_interfaces_counts_once(order):
     files, packets = in_turns((0, 2100), (2000, 4000))
     count_files_as(files[::order], packets)
+
+
+RENUMBERED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="P527: pairs go by the number")
+
+
+@either_order
+@pytest.mark.parametrize("number", [0, pytest.param(1, marks=RENUMBERED)])
+def test_a_restart_may_give_an_interface_another_number(number, order):
+    def written(own, port):
+        ng = forms.Ng()
+        return ng.section() + 2 * ng.interface() + b"".join(ng.packet(p.time_us, p.frame, port) for p in own)
+
+    packets = numbered(2000, 10_000)
+    count_files_as([written(packets[:1005], 0), written(packets[1000:], number)][::order], packets)
