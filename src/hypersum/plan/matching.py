@@ -33,6 +33,7 @@ PAIRS_FOR_LEAD = 100  # Before a restart's overlap, the old file has a packet fo
 SAME_STAMPS = 100  # Writers that each read the clock don't agree on so many values of its last three digits.
 FEED = 100  # So many common packets in a row are one link's, and no lull on two links of one network.
 BURST, BURST_US = 16, 1000  # A mirror of several ports may give a packet so many times, within so long.
+FEW_MIRRORED = 1 / 8  # The least share of repeated packets that shows a mirror.
 SWAP = 4  # Places by which a flood's packet may lie beyond the edge of an overlap.
 TRIES = 16  # Places at which an overlap may begin. More come only of frames that repeat within a microsecond.
 _Keys = npt.NDArray[np.uint64]
@@ -50,7 +51,7 @@ class Side:
         self.common: Holes = ()
 
     def take(self, prints: Prints) -> None:
-        is_timely = are_within(self._common_us, prints)
+        is_timely = _are_within(self._common_us, prints)
         frames, are_mirrored = _mirrored(np.concatenate([self.timely, prints[is_timely]]))
         self.repeated = frames[~are_mirrored | np.isin(frames, self.repeated)]
         is_free = ~_are_in(self._taken, prints["number"])
@@ -84,13 +85,13 @@ class Side:
 
     def unpaired(self) -> Places:
         """Count its packets before, between and after its common ranges, without those of a stray time."""
-        outside = self.strays["number"][~are_within(self._own_us, self.strays)]
+        outside = self.strays["number"][~_are_within(self._own_us, self.strays)]
         edges = np.array([self.first, *np.ravel(self.common), self.end])
         return np.asarray(np.diff(edges - np.searchsorted(outside, edges))[::2])
 
     def gaps(self, common_us: Span) -> Places:
         """The same, but between the ranges only those of the common time. A file may be out of order."""
-        counts, within = self.unpaired(), self.timely["number"][are_within(common_us, self.timely)]
+        counts, within = self.unpaired(), self.timely["number"][_are_within(common_us, self.timely)]
         counts[1:-1] = np.diff(np.searchsorted(within, np.ravel(self.common)))[1::2]
         return counts
 
@@ -109,7 +110,7 @@ def _are_in(ranges: Holes, numbers: Places) -> npt.NDArray[np.bool_]:
     return np.asarray(np.searchsorted(np.array(ranges, np.int64).ravel(), numbers, side="right") % 2 == 1)
 
 
-def are_within(span: Span, prints: Prints) -> npt.NDArray[np.bool_]:
+def _are_within(span: Span, prints: Prints) -> npt.NDArray[np.bool_]:
     return np.asarray((span[0] <= prints["time_us"]) & (prints["time_us"] <= span[1]))
 
 
@@ -230,7 +231,7 @@ class Matching:
         here, there = paired(ours, theirs, skew_us)
         if self._has_beginning and not only_rare and skew_us > USUAL_SKEW_US:
             # A flood's frames from before the later one began aren't those from after the earlier one ended.
-            is_seen = are_within(self._common_us, ours[here]) | are_within(self._common_us, theirs[there])
+            is_seen = _are_within(self._common_us, ours[here]) | _are_within(self._common_us, theirs[there])
             here, there = here[is_seen], there[is_seen]
         if len(self._stamped_alike):
             is_pair = ~self._are_other_copies(ours[here], theirs[there])
@@ -429,6 +430,25 @@ def are_shared(ours: Prints, theirs: Prints, *, writers: Writers, begin_alike: b
     own, its = _in_both(_rare(ours, ours["frame"]), _rare(theirs, theirs["frame"]))
     moved = np.count_nonzero(own["rank"] == its["rank"])
     return bool(moved >= max(ENOUGH_MARKS, SHARE * min(len(np.unique(one["frame"])) for one in sides)))
+
+
+def are_parted_copies(ours: Prints, theirs: Prints, common_us: Span) -> bool:
+    """Whether the frames that both have come no more often in all than a mirror gives those around them.
+
+    So it is where a rotation has parted their copies. An overlap has them more often.
+    """
+    frames, counts = np.unique(np.concatenate([ours["frame"], theirs["frame"]]), return_counts=True)
+    is_common = np.isin(frames, np.intersect1d(ours["frame"], theirs["frame"]))
+    if is_common.all() or not is_common.any():
+        return False
+    timely = [own["frame"][_are_within(common_us, own)] for own in (ours, theirs)]
+    # A busy link has some frames that come again by chance, further from the rotation.
+    near = is_common & np.isin(frames, np.concatenate(timely))
+    judged = counts[near if near.any() else is_common]
+    # If each has many other frames in that time, a mirror that repeats only some packets explains these too.
+    share = 0.5 if len(judged) >= SHARE * min(len(np.unique(own)) for own in timely) else 1 - FEW_MIRRORED
+    usual = min(BURST, np.quantile(counts[~is_common], share, method="lower"))
+    return bool(np.mean(judged <= usual) >= SHARE)
 
 
 def share_a_stray(ours: Prints, theirs: Prints, own_us: Span, other_us: Span) -> bool:

@@ -15,10 +15,9 @@ from hypersum.capture.holes import Holes, joined
 from hypersum.capture.prints import PRINT
 from hypersum.capture.sample import NEVER_US, US, End, Query
 from hypersum.errors import NotFound
-from hypersum.plan.matching import Matching, Side, alignment, are_shared, share_a_stray
-from hypersum.plan.overlaps import Collated, Collation, known_between, paired_elsewhere
+from hypersum.plan.matching import Matching, Side, alignment, are_parted_copies, are_shared, share_a_stray
+from hypersum.plan.overlaps import DISORDER_US, Collated, Collation, known_between, paired_elsewhere
 from hypersum.plan.receipt import Common, Segment
-from hypersum.plan.rotations import are_parted_copies, may_be_rotation
 from hypersum.plan.sharing import Doubtful, MayRepeat, refusal
 from hypersum.plan.spans import DAY_US, HOUR_US, Span, meet, of_seconds, times_us
 from hypersum.plan.strays import consecutive
@@ -29,8 +28,6 @@ from hypersum.work.site import all_of
 
 BATCH = 2**20  # Prints of 40 bytes, from one reading.
 FIRST_BATCH = 2**17  # Most readings show no run, and need no more.
-AROUND = 2**10  # So many packets show how a link repeats its frames.
-WIDER_US = US // 4, 8 * US, 256 * US  # A quiet link is read so far around a rotation, until it has them.
 
 
 async def collate(
@@ -168,14 +165,6 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
         await other.reach(own)
         return own, other
 
-    async def is_rotation(own: _Reader, other: _Reader) -> bool:
-        if not await asyncio.to_thread(may_be_rotation, own.timely, other.timely, job.common_us):
-            return False
-        for wide_us in WIDER_US:
-            if len(own.timely) + len(other.timely) < AROUND and wide_us > margin_us:
-                own, other = await begin((max(0, first_us - wide_us), last_us + wide_us)) or (own, other)
-        return await asyncio.to_thread(are_parted_copies, own.timely, other.timely, job.common_us)
-
     nothing, taken = _nothing(job), paired_elsewhere(segment, job)
     share = partial(are_shared, writers=job.writers, begin_alike=segment.head == job.other.head)
     # With a margin for each writer's own timestamps, and for the next tick of a coarse clock.
@@ -184,7 +173,10 @@ async def _collate(pieces: Pieces, segment: Segment, job: Collation) -> Collated
     if not (readers := await begin((max(0, first_us - margin_us), last_us + margin_us))):
         return replace(nothing, is_apart=True)
     own, other = readers
-    if not job.known and job.writers != Writers.RESTARTED and await is_rotation(own, other):
+    may_be_rotation = last_us - first_us <= DISORDER_US and not job.known and job.writers != Writers.RESTARTED
+    if may_be_rotation and await asyncio.to_thread(
+        are_parted_copies, own.timely, other.timely, job.common_us
+    ):
         return replace(nothing, is_apart=True, is_doubtful=True)
     ours, theirs = (
         one[(first_us <= one["time_us"]) & (one["time_us"] <= last_us)] for one in (own.timely, other.timely)
