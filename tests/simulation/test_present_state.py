@@ -288,11 +288,12 @@ def test_one_slow_clock_does_not_shorten_the_time_of_a_replaced_version():
 
 def test_a_large_clusters_coordinator_asks_for_a_versions_blobs_through_relays():
     async def scenario():
-        file, asked = file_of(0, start_s=0, packets=200), set()
+        file = file_of(0, start_s=0, packets=200)
         await (cluster := Cluster([file], "abc" * 22, Settings(tile_cells=16))).start_all()
         await cluster.send(file)
-        cluster.network.note = lambda by, to, route, _: route == peer_route(Inventory) and asked.add((by, to))
-        await cluster.publish(api.Publish, DAY)
+        with patch.object(cluster.network, "request", wraps=cluster.network.request) as request:
+            await cluster.publish(api.Publish, DAY)
+        asked = {call.args[:2] for call in request.call_args_list if call.args[3] == peer_route(Inventory)}
         coordinator = (await cluster.coordinator()).address
         assert len(asked) > 10 and not cluster.judge.broken
         assert not {to for by, to in asked if by == coordinator}
