@@ -4,10 +4,10 @@ The worst come first. Each link gives the cause, and what was tried.
 
 | Effect | When | Bugs |
 | --- | --- | --- |
-| Too few packets, or a refusal | Behind a mirror, one writer's file lasts only a few ticks of a coarse clock, and passes for a part or a merge of its neighbours | [P703](bugs/P703.md) |
+| Too few packets, or a refusal | One writer rotates behind a mirror, within a burst or a flood, on a quiet link, amid over 1 ms of disorder or with a coarse clock, or the mirror repeats few packets. Release 0.7.0 got more of these right | [P703](bugs/P703.md) |
 | Too few packets | Two quiet interfaces of one tap both get a few unicast frames between their rotations, their files' names give no interface, and the two files reach a cluster before their neighbours. Release 0.7.0 counted both | [P528](bugs/P528.md) |
 | A double count | Two filters of one capture come under two taps' names. An overlap has one packet. It is with a file that has gone, and is under 1 ms or lacks that file's last packet. A burst among empty hours has one packet, or under eight in files that are out of order | [J302](bugs/J302.md), [T428](bugs/T428.md), [J301](bugs/J301.md), [H505](bugs/H505.md) |
-| A double count | On a link that repeats frames, an overlap of up to 1 ms, or up to 10 ms in files that are so far out of order, passes for a rotation. Release 0.8.0 got more of these right | [P703](bugs/P703.md) |
+| A double count | An overlap of up to 1 ms, or within one tick of a coarse clock, lies behind a mirror that repeats only some packets. Release 0.8.0 was exact | [P731](bugs/P731.md), [P732](bugs/P732.md) |
 | A double count | One of a tap's two overlapping files first came under a listed tap's name. Or the tap's own copy comes last, which is then refused and tells of the double count | [H604](bugs/H604.md) |
 | A double count | Overlapping writers stamp a few packets on different sides of midnight, and one's upload ends there while the other's begins there | [H601](bugs/H601.md), [H702](bugs/H702.md) |
 | A double count | A brief overlap has only a few broadcasts, or dumpcap restarts with its interfaces in another order. Threads are dealt a multicast feed anew at a restart, or a restart changes both its names' pattern and its filter | [P528](bugs/P528.md), [P527](bugs/P527.md), [P522](bugs/P522.md) |

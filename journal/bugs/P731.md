@@ -5,4 +5,5 @@
 - **Promise:** An overlap with one timestamp counts once if it has eight frames that don't repeat, and one that the two files have more often than most of those around it (docs/captures.md).
 - **Cause:** `are_parted_copies` in `plan/matching.py` lowers its bar to an eighth if each file has many other frames in the common time. With a coarse clock each always has, since the common time is the whole tick. The usual count is then two, and four fifths of the common frames come just twice, once in each file.
 - **Suggested fix:** Keep the median if the common time is one timestamp. Or ask that no common frame comes more often than a mirror gives it: here a fifth of them come four times, which no rotation explains.
+- **Attempt:** A wider rule for [P703](P703.md) fixed it, but caused four worse faults and was undone. The first fix of P703 stays, since a plain rotation is far commoner than so brief an overlap.
 - **Test:** `tests/finds/core/p731_an_overlap_in_one_tick_counts_twice.py`.

@@ -5,4 +5,5 @@
 - **Promise:** A restarted writer's overlapping files count each packet once (docs/taps.md). The rule in docs/captures.md allows this case, but the cost of P703 names only writers that drop copies.
 - **Cause:** The median frame comes twice, and so does each common frame, once in each file. So `are_parted_copies` in `plan/matching.py` takes the two files for a rotation.
 - **Suggested fix:** Ask for a rotation only if the mirror's copies nearby lie about as far apart in their files as the common frames would. Here each comes straight after its original, so a rotation could part only one of them, and not 40.
+- **Attempt:** A wider rule for [P703](P703.md) fixed it, but caused four worse faults and was undone. The first fix of P703 stays, since a plain rotation is far commoner than so brief an overlap.
 - **Test:** `tests/finds/core/p732_a_brief_overlap_of_unmirrored_packets_counts_twice.py`.
