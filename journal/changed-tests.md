@@ -504,8 +504,10 @@ A reader who wrote none of them checked every change to an existing test since 3
 | The expected failures of H505, H606, J301, J305, O421, O624, P525, R623, R624 and T142 | Each old case now passes, with the same assertion or a stricter one. Most have a narrower expected failure beside them |
 | `Days.send` passes an acknowledgement's runs on | A watcher does so too. No expectation changed |
 | `test_screening_changes_no_decision` expects no refusal in its new case of one tap | The old case is unchanged, and each decision is compared in both |
-| `test_a_restores_doubt_reaches_the_archive…` waits until the node's label knows of the last upload | It failed in two of five runs, since it raced with a heartbeat. Its assertions stand. The race is a bug, [O761](bugs/O761.md), with an expected failure of its own. This reader made that change |
+| `test_a_restores_doubt_reaches_the_archive…` waits until the node's label knows of the last upload | It failed in two of five runs, since it raced with a heartbeat. Its assertions stand. The race is a bug, [O761](bugs/O761.md), with an expected failure of its own. This reader made that change, so another checked it. It waits for just what `falls_short` reads, and passed five of five runs. The quick stop that it leaves out is O761's test |
+| `test_a_large_clusters_coordinator_asks_for_a_versions_blobs_through_relays` counts requests, and no longer replies | As strict. The old test was wrong, since a coordinator that holds a blob replies to a relay. The new one passed under 76 hash seeds, and fails if `require_whole` asks directly |
 | The plant `salvage-drops-receipts` is sought until it breaks P1 or an invariant | Slightly weaker, since that need no longer be the first complaint. The old test was wrong, as the first depends on the schedule. The pattern and the 200 seeds stand |
 | New tests of [R705](bugs/R705.md), [T702](bugs/T702.md), [T708](bugs/T708.md), [J651](bugs/J651.md) and [H604](bugs/H604.md) became expected failures, wholly or in part | Weaker, but true: those fixes caused worse bugs, and were undone or narrowed. Inputs and final assertions stand, and each mark is strict. H604's old cases with two listed taps now list one, and its order `copy old new` with both is the expected failure |
 | O705's expected failure demands a refusal, and then the right matrix from the home | Stricter. `take_in` and `Days` only gained a field each |
 | The scripts of H601, H603, H604, H702, O623, O701 to O710, O721, P701 to P704, P706, P731, P732, R701 to R706, R724, T701 to T708, T721 to T723, T725 and T726 gave way to tests, as those of O624, P521, P524, P525 and R531 had | Each test has its script's case. Those of P706, T702, T703, T708 and T726 are expected failures. T723's notes which paths are touched, with no hung server. O721's imitates the late file in the cluster's answer. Only those of O623, O701, O704 to O707, O710, O721, T705 and T707 use real nodes, and H603's brings the lost file back without an upload |
+| The scripts of P733 to P735 gave way to tests in one process | Each has its script's case, and fails with the same numbers under the rule that was undone. P733's imitates the watcher's appends. Their writer says so, and nobody else checked them |

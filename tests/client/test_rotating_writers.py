@@ -1,14 +1,15 @@
 """A restart's overlap counts once though its writers rotate within it, or a mirror multiplies it."""
 
+import random
 from contextlib import suppress
 from itertools import permutations
 
 import pytest
 
-from hypersum.errors import Refused
+from hypersum.errors import ChainEnded, Refused
 from tests.capture import wire
 from tests.client.copies import with_days
-from tests.client.test_overlaps import count_as, either_order, later, need_separate
+from tests.client.test_overlaps import US, count_as, either_order, later, need_separate, require
 from tests.client.test_real_writers import numbered
 from tests.client.test_shared_packets import NOON_US, link, merged
 
@@ -164,3 +165,53 @@ def test_a_rotation_amid_a_mirrors_copies_shows_no_second_writer(rotation):
     """So the brief overlap at that file's other end is still left out."""
     packets = through_two_queues(1)
     count_as([packets[rotation:], packets[:1962], packets[1957:rotation]], packets)
+
+
+def count_appends_as(appends, packets):
+    """Each append is a file's name, and the packets that it has gained."""
+
+    async def scenario(days):
+        parents, files = {}, {}
+        for name, own in appends:
+            files[name] = files.get(name, []) + own
+            try:
+                parents[name] = await days.send(wire.pcap(own), parents.get(name), name=name)
+            except ChainEnded:  # A watcher then sends the file from its beginning.
+                parents[name] = await days.send(wire.pcap(files[name]), name=name)
+        await require(days, packets)
+
+    with_days(scenario)
+
+
+@either_order
+def test_a_followed_restart_on_a_quiet_mirrored_link_counts_once(order):
+    old = mirrored(numbered(406, 4_000_003), 2)
+    new, appends = later(old, 1), [("c-100000.pcap", old[:400])]
+    for at in range(400, 412, 2):
+        appends += [("c-100000.pcap", old[at : at + 2]), ("c-101320.pcap", new[at : at + 2])][::order]
+    count_appends_as([*appends, ("c-101320.pcap", new[412:])], old)
+
+
+@either_order
+def test_an_overlap_of_one_mirrored_packet_on_a_quiet_link_counts_once(order):
+    packets = mirrored(numbered(120, 10_000_003), 2)
+    count_as([packets[:122], later(packets[120:], 1)][::order], packets)
+
+
+@either_order
+def test_flows_of_equal_frames_hide_no_overlap_within_one_tick(order):
+    """Three packets in ten are of one of 100 flows, as a short snap length leaves them."""
+    draw = random.Random(1)
+    packets = numbered(20_000, 500, lambda at: draw.randrange(100) if draw.random() < 0.3 else 100 + at)
+    packets = [one._replace(time_us=one.time_us // US * US) for one in packets]
+    count_as([packets[:9100], packets[9000:]][::order], packets)
+
+
+@either_order
+@pytest.mark.parametrize("end", [602, 604])
+def test_a_followed_restart_is_not_refused_if_its_overlap_is_one_mirrored_packet(end, order):
+    """The new file's first append has only that packet, or the next one too."""
+    packets = mirrored(numbered(308, 4_000_003), 2)
+    old, new = "c-100000.pcap", "c-102000.pcap"
+    overlap = [(old, packets[600:602]), (new, packets[600:end])][::order]
+    count_appends_as([(old, packets[:600]), *overlap, (new, packets[end:])], packets)

@@ -16,7 +16,7 @@ class BugShown(Exception):
 
 
 @pytest.mark.slow
-@pytest.mark.skipif(os.geteuid() != 0, reason="the scripts mount disks and make networks, which needs root")
+@pytest.mark.skipif(os.geteuid() != 0, reason="a script makes a network, which needs root")
 # Not strict, since some of the bugs are races, which a run may miss.
 @pytest.mark.xfail(raises=BugShown, reason="an open bug")
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda path: path.stem)

@@ -1,21 +1,17 @@
-"""What the scripts of this folder share: captures with a known truth, a cluster of real nodes, and disks."""
+"""What the scripts of this folder share: running a case, and a cluster of real nodes."""
 
 import contextlib
-import http.client
 import json
 import os
 import shutil
 import signal
 import socket
-import ssl
-import struct
 import subprocess
 import sys
 import tempfile
 import time
 import tomllib
 import traceback
-from datetime import UTC, datetime
 from pathlib import Path
 
 import numpy as np
@@ -23,7 +19,6 @@ import numpy as np
 sys.dont_write_bytecode = True
 HYPERSUM = Path(shutil.which(os.environ.get("HYPERSUM", "hypersum")) or "hypersum").resolve()
 CONTROL = "--control" in sys.argv
-MB = 10**6
 CLEANUP = contextlib.ExitStack()
 _BEGAN = time.monotonic()
 
@@ -66,42 +61,6 @@ def run(case):
         last = f"the script failed: {error!r}"
     say(last)
     sys.exit(status)
-
-
-def capture(path, day, packets, *, seed, cells=None, snap=34, hours=1):
-    """Write a pcap of Ethernet and IPv4 headers. Return each packet's source and destination as one number.
-
-    With `cells`, there are at most so many different pairs. Otherwise nearly every packet has its own.
-    """
-    random = np.random.default_rng(seed)
-    keys = random.integers(2**56, 2**63, cells or packets, dtype=np.uint64)
-    keys = random.choice(keys, packets) if cells else keys
-    start = int(datetime.fromisoformat(day).replace(tzinfo=UTC).timestamp())
-    rows = np.zeros((packets, 16 + snap), np.uint8)
-    head = np.zeros((packets, 4), "<u4")
-    head[:, 0] = start + np.arange(packets) * (3600 * hours) // packets
-    head[:, 1], head[:, 2], head[:, 3] = seed % 10**6, snap, snap + 20
-    rows[:, :16] = head.view(np.uint8)
-    rows[:, 28:42] = list(bytes.fromhex("0800 4500 0028 0000 0000 40fd 0000"))
-    rows[:, 42:50] = keys.astype(">u8").view(np.uint8).reshape(packets, 8)
-    rows[:, 50:] = 0x55
-    path.parent.mkdir(parents=True, exist_ok=True)
-    path.write_bytes(struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1) + rows.tobytes())
-    return keys
-
-
-def cells_of(keys):
-    found, counts = np.unique(np.concatenate(keys), return_counts=True)
-    return dict(zip(found.tolist(), counts.tolist(), strict=False))
-
-
-def size_of(folder):
-    total = 0
-    for root, _, names in os.walk(folder):
-        for name in names:
-            with contextlib.suppress(OSError):
-                total += Path(root, name).stat().st_size
-    return total
 
 
 def last_line(done):
@@ -195,15 +154,6 @@ class Cluster:
         self.wait_up()
         self.ok("days")
 
-    def restart_with_quota(self, quota):
-        """Stop every node, set `disk_bytes`, and start them again."""
-        self.kill(*self.running, how=signal.SIGTERM)
-        lines = (path := self.dir / "cluster.toml").read_text().splitlines()  # [settings] is its last table.
-        path.write_text("\n".join([*(x for x in lines if "disk_bytes" not in x), f"disk_bytes = {quota}\n"]))
-        for node in range(self.count):
-            self.start(node)
-        self.wait_up()
-
     def wait_up(self):
         def up():
             status = self.status()
@@ -212,12 +162,6 @@ class Cluster:
             )
 
         need(until(up, 60), "the nodes did not come up")
-
-    def wait_down(self, nodes):
-        need(
-            until(lambda: (s := self.status()) and set(map(str, nodes)) <= set(s["roster"]["down"]), 40),
-            "not down",
-        )
 
     def kill(self, *nodes, how=signal.SIGKILL):
         processes = [self.running.pop(node) for node in nodes]
@@ -252,123 +196,5 @@ class Cluster:
         done = self("health")
         return done.returncode, " | ".join(done.stdout.strip().splitlines())[:400]
 
-    def wait_included(self, day):
-        need(
-            until(lambda: (d := self.day(day)) and d["included"] == d["receipts"], 90),
-            "the day was not added up",
-        )
-
-    def wait_audited(self):
-        """Return when every day has been seen with all its copies."""
-
-        def sound():
-            usage = (self.status() or {}).get("usage")
-            return usage and all(
-                u["audited"] and u["matrix_bytes"] and not u["missing_copies"] for u in usage
-            )
-
-        need(until(sound, 60), "the days were not audited")
-
-    def copies(self, pattern="*/*", nodes=None):
-        """Return the nodes that have each blob, by looking at the disks."""
-        found = {}
-        for node in range(self.count) if nodes is None else nodes:
-            for path in (self.disk(node) / "blobs").glob(pattern):
-                found.setdefault(f"{path.parent.name}/{path.name}", set()).add(node)
-        return found
-
-    def used(self, nodes=None):
-        return [
-            size_of(self.disk(node) / "blobs") for node in (range(self.count) if nodes is None else nodes)
-        ]
-
     def logs(self):
         return "".join(path.read_text(errors="replace") for path in sorted(self.dir.glob("*.log")))
-
-    def wrong(self, day, keys, *options, seconds=60):
-        """Export a day. Return nothing if every cell is right, and otherwise what is wrong."""
-        done = self("export", day, *options, seconds=seconds)
-        if done.returncode:
-            return f"export exits {done.returncode}: {last_line(done)}"
-        found = {}
-        for line in done.stdout.splitlines()[1:]:
-            source, destination, packets = line.split(",")
-            found[int.from_bytes(socket.inet_aton(source) + socket.inet_aton(destination))] = int(packets)
-        truth = cells_of(keys)
-        return "" if found == truth else f"{sum(found.values()):,} packets for {sum(truth.values()):,}"
-
-    def expired(self, day):
-        """Return how many of a day's captures are no longer kept, by `verify --deep`."""
-        done = self("verify", day, "--deep", "--json")
-        need(done.stdout.strip(), f"verify: {last_line(done)}")
-        report = json.loads(done.stdout)
-        return (report[0] if isinstance(report, list) else report)["expired"]
-
-
-def _system(*words):
-    done = subprocess.run(list(map(str, words)), capture_output=True, text=True)
-    need(done.returncode == 0, f"{words[0]}: {done.stderr.strip()}")
-
-
-def _mount(cluster, path, megabytes):
-    path.mkdir(parents=True)
-    with Path(image := cluster.dir / f"{path.name}.img").open("wb") as file:
-        file.truncate(megabytes * MB)
-    _system("mkfs.ext4", "-q", "-m", "0", image)
-    _system("mount", "-o", "loop", image, path)
-    CLEANUP.callback(subprocess.run, ["umount", "-l", str(path)])
-    CLEANUP.callback(cluster.close)
-
-
-def own_disk(cluster, node, megabytes):
-    """Give a stopped node its own file system. Needs root."""
-    _mount(cluster, cluster.disk(node), megabytes)
-
-
-def shared_disk(cluster, megabytes):
-    """Put all nodes, which must be stopped, on one file system. Needs root."""
-    _mount(cluster, cluster.dir / "nodes", megabytes)
-
-
-def leave_spare(path, size, name="other"):
-    """Take so much of a file system that a control node has `size` bytes to spare."""
-    total, _, free = shutil.disk_usage(path)
-    _system("fallocate", "-l", int(free - 0.15 * 1.25 * total - size), path / name)
-
-
-def _connect(cluster, node):
-    token = tomllib.loads((cluster.dir / "client.toml").read_text())["token"]
-    context = ssl.create_default_context(cafile=cluster.dir / "ca.pem")
-    link = http.client.HTTPSConnection(cluster.addresses[node], context=context, timeout=120)
-    return link, f"Bearer {token}"
-
-
-def call(cluster, node, route, **fields):
-    """Return the status of the reply."""
-    link, authorization = _connect(cluster, node)
-    with contextlib.closing(link):
-        link.request("POST", f"/v1/{route}", json.dumps(fields), {"Authorization": authorization})
-        return link.getresponse().status
-
-
-def begin_put(cluster, node, tap, size):
-    """Send the head of a `PUT`, and return its connection."""
-    link, authorization = _connect(cluster, node)
-    link.putrequest("PUT", f"/v1/captures/{tap}/whole.pcap")
-    link.putheader("Authorization", authorization)
-    link.putheader("Content-Length", size)
-    link.endheaders()
-    return link
-
-
-def put(cluster, node, tap, path):
-    """Return the status and the text of the reply."""
-    with contextlib.closing(begin_put(cluster, node, tap, path.stat().st_size)) as link:
-        link.send(path.read_bytes())
-        reply = link.getresponse()
-        return reply.status, reply.read().decode()
-
-
-def sized_capture(path, day, size, seed):
-    capture(path, day, int(size / 1050), seed=seed, cells=100, snap=1034)
-    return path

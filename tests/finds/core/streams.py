@@ -1,6 +1,5 @@
 """A tap's steady stream of UDP packets, of which any range can be written as a file."""
 
-import json
 import struct
 from datetime import UTC, datetime
 
@@ -21,8 +20,3 @@ def write(path, day, numbers, step_us, tick_us=1, late_us=0):
     path.parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 101) + rows.tobytes())
     return path
-
-
-def gaps(cluster, day, tap="east"):
-    caveats = json.loads(cluster.ok("stats", day, "--json").stdout).get("caveats", ())
-    return [gap for one in caveats for gap in one.get("gaps", {}).get(tap, ())]

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[1] / "core"))
-from lib import CLEANUP, CONTROL, HYPERSUM, Cluster, command, last_line, need, run, until
+from lib import CLEANUP, CONTROL, HYPERSUM, Cluster, need, run, until
 
 __all__ = ["CLEANUP", "CONTROL", "HYPERSUM", "need", "run", "until"]
 
@@ -27,24 +27,6 @@ def packets(tag, count, first_s, step_s=1):
         second, fraction = divmod(round((first_s + number * step_s) * 10**6), 10**6)
         parts.append(struct.pack("<4I", second, fraction, len(frame), len(frame)) + frame)
     return b"".join(parts)
-
-
-def numbered(number, time_us):
-    """Return the record of a packet with that IP identification, so long after 00:10."""
-    record = packets(1, 1, DAY_S + 600 + time_us / 10**6)
-    return record[:20] + struct.pack(">H", number) + record[22:]
-
-
-def built(folder):
-    """Build east's files. Return the day's packets, and the last line that `build` printed."""
-    done = command("build", folder / "east", "--out", folder / "store", "--skip-refused")
-    cells = command("export", DAY, "--store", folder / "store").stdout.splitlines()[1:]
-    return sum(int(line.split(",")[2]) for line in need(cells, last_line(done))), last_line(done)
-
-
-def write(path, *records):
-    path.parent.mkdir(parents=True, exist_ok=True)
-    path.write_bytes(HEADER + b"".join(records))
 
 
 def site(folder):
@@ -70,21 +52,6 @@ class Watcher:
     def wait_for(self, text):
         need(until(lambda: text in self.said(), 40, 0.05), f"no {text!r} in {self.said()!r}")
 
-    def signs_off(self):
-        """Wait until it has signed east's day off, or has said that it doesn't."""
-        signed, held = f"east has signed off {DAY}", f"east doesn't sign off {DAY}"
-        need(until(lambda: signed in self.said() or held in self.said(), 40), f"undecided: {self.said()}")
-        return signed in self.said()
-
     def stop(self):
         self.process.terminate()
         self.process.wait()
-
-
-def verdict(cluster, watcher, written):
-    """Judge a day that lacks a file, and so must not be signed off."""
-    signed = watcher.signs_off()
-    cluster.ok("publish", DAY)
-    came = f"{cluster.day(DAY)['packets']:,} of {written:,} packets, and the caveats"
-    came += f" {cluster.ok('top', DAY).stderr.strip()!r}"
-    return signed, "no sign-off", f"{'a' if signed else 'no'} sign-off, with {came}"
