@@ -159,6 +159,7 @@ The testers, reviewers and developers that it names were language models.
 | [watching-tcpdump](watching-tcpdump.md) | A read lease from the kernel shows that a file is closed, so the watcher never removes one that is still being written |
 | [window-order](window-order.md) | Windows merge a tap's overlapping files by time, in slices, and their jobs are sized by bytes, which took an IPv6 block from 562 to 205 MiB |
 | [cost-of-0.8](cost-of-0.8.md) | The fixes of 0.8.0 cost ordinary work no time that shows. It also has a backlog on 240 starved nodes |
+| [cost-of-0.9](cost-of-0.9.md) | The same for the fixes up to 0.9.0, whose times are within the runs' own spread |
 | [weakened-promises](weakened-promises.md) | What became of each caveat and weakened promise of 0.7.0 that has been gone through |
 | [large-site](large-site.md) | 20 billion cells on 256 cores, with 300 live taps and 30 months of days |
 | [many-leaves](many-leaves.md) | A round of many small leaves is a long one, and senders keep their places in the queue for leases |

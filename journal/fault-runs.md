@@ -666,3 +666,35 @@ After [J312](bugs/J312.md)'s third fix, seeds 700 and 702 ran once more for 270 
 
 - Seed 702 passed, and none of its requests took over 41 s.
 - Seed 700 **failed,** since a restarted writer's sound file was refused. That is [L701](bugs/L701.md). Its longest read of bytes took 67 s.
+
+## The recorded check of release 0.9.0
+
+An independent tester of the core extended the load and its checker, and made 23 runs with 671 faults on four earlier commits. None showed a wrong answer or a loss.
+Four didn't pass: reads of bytes took over 150 s ([J312](bugs/J312.md)), one of the tester's clients was faulty, a file was refused ([P624](bugs/P624.md)), and the cluster stopped for a minute ([H703](bugs/H703.md)).
+The tester then eased the check for all three bugs. For the runs below, the long overlaps and the wait of 60 s for a coordinator were put back. A command may still run for ten minutes, but one that took over 150 s counts as a failure.
+
+After the last change to the source, 8f37e938 ran 19 times, on four cores each and tmpfs, partly beside a full CI. The runs drew all 46 kinds of fault, and had 12,227 acknowledged uploads by `PUT` or `send`.
+They made **2,085 faults.** Of those, 1,920 were the kills, stops, pauses and cuts of storms, which come about two seconds apart and don't wait for a recovery. **None showed a wrong answer, or a loss that the check hadn't caused itself. Three runs failed.**
+
+| Load and faults | Seeds | Faults | Outcome |
+| --- | --- | --- | --- |
+| Cuts, bad links and proxies, at an enrolled site | 810 | 33 | Passed |
+| Old and empty disks, lost zones and restores | 811 | 63 | Passed |
+| 37 nodes, with relays | 812 | 86 | Passed |
+| Full disks | 813 | 72 | Passed |
+| Every copy of some files destroyed, and the files sent again | 814, 841 | 100 | **814 failed** |
+| Kills, stops and pauses, with every ordinary client | 815 | 80 | Passed |
+| Quick expiry, moves and wrong clocks, with five control nodes | 816 | 79 | Passed |
+| Rotten blobs, and single processes that die | 817 | 94 | **Failed** |
+| Storms | 818, 830 to 837 | 1,395 | **836 failed** |
+| Power cuts that drop unsynced writes | 840 | 83 | Passed |
+
+- **814:** `health` was not clear within 180 s of a blackout. The check's own clients go on destroying every copy of some files meanwhile, and each that `health` named at the limit had been destroyed in the 17 s before. It was clear once they had been sent again. So this load can't judge that limit.
+- **817:** `delete --captures` took 397 s, and succeeded when the faults had ended. It waits until the matrix has all its copies and they have been read, for up to an hour by the manual. That the faults kept this from happening is inferred, and wasn't traced.
+- **836:** One reading took 171 s, and was right. It wasn't traced, but looks like what is left of [J312](bugs/J312.md).
+- **818** passed, but a node logged a traceback from `give_back` in `server/bodies.py`, for a cancelled request, three seconds before it started anew. That wasn't mended, and has no test.
+- No run met P624 or H703, though both are open.
+
+Four runs of d28f02f4, seeds 800 to 803, had made 374 faults with no wrong answer. Two of them had such a slow `delete --captures`.
+
+`bench.restarts` passed on 240 nodes at 215159e3, on 16 cores: the backlog ended in 158 s with three kills, and all 4,348,668 cells were right.

@@ -52,6 +52,7 @@ The worst come first. Each link gives the cause, and what was tried.
 | A wait | A file that must be compared with counted ones comes by `PUT` to a node that can't hold it. No room is made for it, as it is for `send` | [J450](bugs/J450.md) |
 | A needless halt | In a cluster that can serve without workers, such as one of three nodes, a lagging control node and one with an old disk can restart without the third, so that a restore is needed. After a power cut, a restore can ask for `--without` though every disk is sound | [J4](bugs/J4.md), [J26](bugs/J26.md) |
 | A false alarm | A sound node was once reported on a busy machine | [K3](bugs/K3.md) |
+| A false alarm | A node that is being stopped logs a traceback for a request that it has cancelled. It was seen once, and has no test | [fault-runs](fault-runs.md#the-recorded-check-of-release-090) |
 | A crash | A simulation once crashed in a library. That could not be repeated, so it has no test | [J25](bugs/J25.md) |
 | Slowness | The coordinator is nearly saturated at 2,000 simulated nodes | [J19](bugs/J19.md) |
 | Slowness | A close straight after a day's backlog takes 22 s. Small late files cause far larger writes. With 300 live taps and one-core control nodes, `--so-far` was over a minute old, and the close took 42 s | [large-site](large-site.md), [thousand-machines](thousand-machines.md), [J28](bugs/J28.md), [J31](bugs/J31.md) |
