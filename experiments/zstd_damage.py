@@ -11,7 +11,7 @@ from collections import Counter
 
 import zstandard
 
-from tests.capture.test_handover import every, outcome, traffic, zstd
+from tests.support.capture.decoding import every, outcome, traffic, zstd
 
 
 def in_pieces(packed):

@@ -17,6 +17,7 @@ from tests.stalls import stall_meter, waking_clock
 # A shell starts a background job with Ctrl-C ignored, which the commands under test would inherit.
 signal.signal(signal.SIGINT, signal.default_int_handler)
 hypothesis.settings.load_profile("ci")  # The same examples in every run, however long each takes.
+pytest.register_assert_rewrite("tests.support")
 
 
 @pytest.hookimpl(tryfirst=True)  # Before `-m` chooses by the marks.

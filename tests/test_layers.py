@@ -9,6 +9,7 @@ import pytest
 import hypersum
 
 ROOT = Path(hypersum.__file__).parent
+REPOSITORY = Path(__file__).parent.parent
 LAYERS = [
     *("errors", "forks", "paths", "periods", "native", "matrix", "capture", "plan", "store", "work"),
     *("protocol", "client", "archive"),
@@ -113,3 +114,15 @@ def test_only_the_term_changes_the_coordinators_state():
 
     paths = [*ROOT.glob("control/**/*.py"), *ROOT.glob("format1/*.py")]
     assert [p.name for p in paths if any(map(changes, ast.walk(ast.parse(p.read_bytes()))))] == ["term.py"]
+
+
+def test_no_file_imports_a_test_file():
+    """Any test file can then be deleted. What several of them need is in tests/support/."""
+    assert not [
+        f"{path.relative_to(REPOSITORY)} imports {'.'.join(name)}"
+        for folder in ("tests", "bench", "experiments", "scripts")
+        for path in (REPOSITORY / folder).rglob("*.py")
+        if b"test_" in path.read_bytes()
+        for name in imports(path)
+        if name[0] == "tests" and any(part.startswith("test_") for part in name)
+    ]

@@ -19,7 +19,7 @@ from hypersum.errors import HypersumError, NotFound
 from tests.analysis import oracle
 from tests.analysis.oracle import PLACES, SCANNER, SERVER
 from tests.analysis.stores import publish, write_captures
-from tests.analysis.test_commands import read, run
+from tests.support.analysis.commands import read, run
 
 FIRST = datetime(2027, 1, 1)
 TRAFFIC = oracle.traffic() | {

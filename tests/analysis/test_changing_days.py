@@ -11,9 +11,9 @@ from hypersum.client.cluster import Cluster
 from hypersum.periods import start_s
 from hypersum.protocol import api
 from tests.analysis.stores import pcap
-from tests.analysis.test_commands import run
 from tests.client.commands import wait_for
 from tests.console.browsing import console
+from tests.support.analysis.commands import run
 
 DAYS = FIRST, SECOND, FILLING = "2026-03-01", "2026-03-02", "2026-03-03"
 HOURS, TAPS = (0, 1, 13, 14, 23), ("east", "west")

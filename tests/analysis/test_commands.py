@@ -1,7 +1,5 @@
 """The reading commands as users type them."""
 
-import json
-import shlex
 import shutil
 import subprocess
 from collections import Counter
@@ -11,7 +9,6 @@ from unittest.mock import ANY
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from typer.testing import CliRunner
 
 from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.query.taps import taps
@@ -21,7 +18,6 @@ from hypersum.analysis.store import open_source
 from hypersum.analysis.times import hours_text
 from hypersum.analysis.view import View
 from hypersum.build import build
-from hypersum.cli.main import make_app
 from hypersum.errors import Corrupt, NotFound
 from hypersum.periods import WHOLE_DAY, start_s
 from hypersum.store.folder import Folder
@@ -29,27 +25,15 @@ from tests.analysis import oracle
 from tests.analysis.oracle import DAYS, SCANNER, SERVER
 from tests.analysis.silences import silent_links  # noqa: F401
 from tests.analysis.stores import ARP, pcap, publish, write_captures
+from tests.support.analysis.commands import DAY, SMALL, counted_again, read, run
 
-DAY = DAYS[1]
 TRAFFIC = oracle.traffic()
 TRAFFIC[DAY, 10].update({(SCANNER, f"172.17.0.{n}"): 1 for n in range(200)})
-SMALL = {(DAY, 1): {("10.0.0.1", "10.0.0.2"): 3, ARP: 1}, (DAY, 2): {("10.0.0.1", "10.0.0.3"): 4}}
 
 
 @pytest.fixture(scope="module")
 def store(tmp_path_factory):
     return publish(tmp_path_factory.mktemp("days"), TRAFFIC, tile_cells=200)
-
-
-def run(store, line):
-    words = shlex.split(line)
-    return CliRunner().invoke(make_app(words[0]), [*words, "--store", str(store)], catch_exceptions=False)
-
-
-def read(store, line):
-    result = run(store, line + " --json")
-    assert result.exit_code == 0, result.output
-    return json.loads(result.stdout)
 
 
 @pytest.mark.usefixtures("silent_links")
@@ -238,12 +222,6 @@ def test_deep_verify_tells_a_changed_capture_from_one_that_is_gone(tmp_path):
     write_captures(tmp_path / "captures", {(DAY, 2): {("10.0.0.1", "10.0.0.4"): 4}})
     with pytest.raises(Corrupt, match="has changed since"):
         run(store, f"verify {DAY} --deep")
-
-
-def counted_again(tmp_path, capture):
-    build([capture], tmp_path / "again", jobs=1)
-    source = open_source(tmp_path / "again")
-    return dict(oracle.listed(View.open(source, Selection(tuple(info.day for info in source.days())))))
 
 
 @pytest.mark.parametrize(

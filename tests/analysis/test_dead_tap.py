@@ -21,8 +21,9 @@ from hypersum.errors import NotFound
 from hypersum.periods import HOURS, start_s
 from hypersum.plan.manifest import TapHours
 from hypersum.store.folder import Folder
+from tests.analysis.oracle import DAYS
 from tests.analysis.stores import Memory, ipv4_cells, write_captures
-from tests.analysis.test_commands import DAY, DAYS, read, run
+from tests.support.analysis.commands import DAY, read, run
 
 
 @pytest.mark.parametrize(

@@ -10,7 +10,7 @@ from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
 from hypersum.periods import start_s
 from tests.analysis.stores import publish
-from tests.analysis.test_commands import read, run
+from tests.support.analysis.commands import read, run
 
 DAYS = [f"2026-03-{n:02}" for n in range(1, 9)]
 STEADY, NEW, RARE, GROWN = ((f"10.0.0.{n}", "10.9.9.9") for n in range(1, 5))

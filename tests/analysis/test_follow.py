@@ -5,10 +5,8 @@ import shlex
 import shutil
 import subprocess
 import sys
-import threading
 import time
 from contextlib import closing, contextmanager
-from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import msgspec
 import pytest
@@ -23,37 +21,13 @@ from hypersum.analysis.view import View
 from hypersum.errors import Denied, HypersumError, NotFound
 from tests.analysis.silences import silent_links  # noqa: F401
 from tests.analysis.stores import pcap, publish
-from tests.analysis.test_commands import read
 from tests.client.commands import wait_for
-
-
-def scan(source, peers):
-    return {(source, f"10.1.{n // 256}.{n % 256}"): 1 for n in range(peers)}
-
-
-@pytest.fixture
-def hook():
-    """A webhook that answers with its `statuses` first, and keeps what it accepts."""
-
-    class Handler(BaseHTTPRequestHandler):
-        def do_POST(self):
-            body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-            if (status := server.statuses.pop(0) if server.statuses else 204) == 204:
-                server.accepted.append(body)
-            self.send_response(status)
-            self.send_header("Location", "/")
-            self.end_headers()
-
-    with HTTPServer(("127.0.0.1", 0), Handler) as server, pytest.MonkeyPatch.context() as patch:
-        patch.setenv("no_proxy", "127.0.0.1")
-        server.statuses, server.accepted, server.url = [], [], f"http://127.0.0.1:{server.server_port}/secret"
-        threading.Thread(target=server.serve_forever).start()
-        yield server
-        server.shutdown()
+from tests.support.analysis.commands import read
+from tests.support.analysis.following import DAY, USUAL, command, hook, scan  # noqa: F401
 
 
 @pytest.mark.usefixtures("silent_links")
-def test_findings_are_printed_once_and_posted_once_the_webhook_works(tmp_path, hook):
+def test_findings_are_printed_once_and_posted_once_the_webhook_works(tmp_path, hook):  # noqa: F811
     store = publish(tmp_path, {("2026-06-01", 1): scan("192.0.2.9", 1200)})
     printed, notes, hook.statuses = [], [], [500, 302]
 
@@ -110,7 +84,7 @@ def test_a_day_whose_folder_is_built_anew_is_hunted(tmp_path, was_hunted):
 
 
 @pytest.mark.usefixtures("today")
-def test_the_command_follows_a_cluster_s_snapshots(start_cluster, tmp_path, hook):
+def test_the_command_follows_a_cluster_s_snapshots(start_cluster, tmp_path, hook):  # noqa: F811
     client_file = start_cluster(1).client_file
 
     @contextmanager
@@ -135,28 +109,11 @@ def test_the_command_follows_a_cluster_s_snapshots(start_cluster, tmp_path, hook
                 assert hook.accepted[-1] == finding
 
 
-DAY = "2026-06-01"
 MANY = {
     (f"20.{n // 200}.{n % 200}.1", f"{30 + to}.{n // 200}.{n % 200}.1"): 1
     for n in range(260)
     for to in range(110)
 }
-USUAL = {(DAY, hour): {("10.0.0.1", "10.9.9.9"): 1000 + 37 * hour} for hour in range(24)}
-
-
-@contextmanager
-def command(folder, *options):
-    """Yield functions that return the follower's findings and notes so far."""
-    words = [sys.executable, "-m", "hypersum", "hunt", DAY, "--follow", "--state", folder / "state", *options]
-    out, err = folder / "out", folder / "err"
-    with out.open("w") as o, err.open("w") as e, subprocess.Popen(words, stdout=o, stderr=e) as process:
-        try:
-            yield (
-                lambda: [json.loads(line) for line in out.read_text().split("\n")[:-1]],
-                lambda: err.read_text().splitlines()[1:],
-            )
-        finally:
-            process.terminate()
 
 
 def test_a_follower_reports_past_200_and_python_warns_of_the_cut(tmp_path):

@@ -9,9 +9,9 @@ from hypersum.analysis.hunt import volumes
 from hypersum.analysis.store import open_source
 from hypersum.build import build
 from hypersum.periods import start_s
-from tests.analysis.test_commands import read, run
-from tests.analysis.test_follow import DAY
-from tests.analysis.test_hunt_news import news
+from tests.support.analysis.commands import read, run
+from tests.support.analysis.following import DAY
+from tests.support.analysis.hunts import news
 
 
 def packets(hour, src, dst, ports, size, count=1):

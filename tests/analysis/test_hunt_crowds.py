@@ -11,9 +11,8 @@ from hypersum.analysis.hunt.follow import Follower
 from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.view import View
-from tests.analysis.test_hunt_episodes import HOST, PEER, many
-from tests.analysis.test_hunt_news import DAYS, HOME, cells, ip, named, news, store_of
-from tests.analysis.test_hunt_overlaps import on_the_last_day
+from tests.support.analysis.episodes import HOST, PEER, many
+from tests.support.analysis.hunts import DAYS, HOME, cells, ip, named, news, on_the_last_day, store_of
 
 
 @pytest.mark.parametrize("first", ["crowd", "flood", "crowd flood"])

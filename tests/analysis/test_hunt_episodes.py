@@ -9,16 +9,8 @@ from msgspec.structs import replace
 
 from hypersum.analysis.hunt.follow import Follower
 from hypersum.analysis.selection import Selection
-from tests.analysis.test_hunt_news import DAYS, HOME, cells, ip, news, store_of
-from tests.analysis.test_hunt_overlaps import on_the_last_day
-
-HOST, PEER = "10.1.1.80", "198.51.100.7"
-FEW_DAYS = DAYS[-4:]
-
-
-def many(count, first=40):
-    return (first << 24) + 65537 * np.arange(count)
-
+from tests.support.analysis.episodes import FEW_DAYS, HOST, PEER, many
+from tests.support.analysis.hunts import DAYS, HOME, cells, ip, news, on_the_last_day, store_of
 
 CROWD = [cells(many(300), HOST, 1)], ("flood", HOST, 300)
 HEAVY = [cells(many(60, 130), HOST, 1500)], ("flood", HOST, 90_000)

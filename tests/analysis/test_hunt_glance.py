@@ -15,9 +15,9 @@ from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
 from tests.analysis import planted
 from tests.analysis.stores import publish
-from tests.analysis.test_follow import DAY, USUAL, scan
-from tests.analysis.test_hunt_news import DAYS, HOME, cells, ip, named, news, store_of
 from tests.client.commands import wait_for
+from tests.support.analysis.following import DAY, USUAL, scan
+from tests.support.analysis.hunts import DAYS, HOME, cells, ip, named, news, store_of
 
 FORGED, SWEPT = (40 << 24) + 4099 * np.arange(3000), ip("10.64.0.0") + np.arange(2048)
 INCIDENTS = {

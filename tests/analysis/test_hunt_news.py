@@ -3,59 +3,25 @@
 import json
 import os
 import shutil
-from ipaddress import IPv4Address
 
 import numpy as np
 import pytest
 
 import hypersum
 from hypersum.analysis import scan as scans
-from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt import search
-from hypersum.analysis.hunt.search import hunt
-from hypersum.analysis.hunt.site import Known, Site
+from hypersum.analysis.hunt.site import Known
 from hypersum.analysis.hunt.site_files import SiteFiles
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
 from hypersum.periods import HOURS
 from hypersum.plan.manifest import TapHours
 from tests.analysis import lifelike, planted
-from tests.analysis.stores import Memory, ipv4_cells, publish
-from tests.analysis.test_commands import read, run
-from tests.analysis.test_follow import DAY as FOLLOWED
-from tests.analysis.test_follow import USUAL, command, hook  # noqa: F401
+from tests.analysis.stores import Memory, publish
 from tests.client.commands import wait_for
-
-DAYS = lifelike.days_from("2027-01-02", 8)  # From Saturday to Saturday.
-HOME = Site(Addresses.parse(["10.0.0.0/8"]))
-
-
-def ip(text):
-    return int(IPv4Address(text))
-
-
-def cells(src, dst, packets):
-    return ipv4_cells(
-        *(np.atleast_1d(ip(end) if isinstance(end, str) else end) for end in (src, dst)), packets
-    )
-
-
-def store_of(traffic, days=DAYS, busy=3000):
-    """`traffic(day, hour)` gives the cells beside an uneven link that is always there."""
-    store = Memory(tile_cells=2000)
-    for day in days:
-        sizes = np.random.default_rng(DAYS.index(day)).integers(busy, 2 * busy, len(HOURS))
-        store.publish(day, {h: [cells("10.9.0.1", "10.8.0.1", sizes[h]), *traffic(day, h)] for h in HOURS})
-    return store
-
-
-def news(store, days=DAYS[-1], **options):
-    return hunt(View.open(store, Selection.parse(days)), **{"recurring": False} | options)
-
-
-def named(found):
-    return sorted((f.kind, f.address, *[f.peer] * bool(f.peer)) for f in found)
+from tests.support.analysis.commands import read, run
+from tests.support.analysis.following import DAY as FOLLOWED
+from tests.support.analysis.following import USUAL, command, hook  # noqa: F401
+from tests.support.analysis.hunts import DAYS, HOME, cells, ip, named, news, store_of
 
 
 @pytest.mark.parametrize("packets", [30_000, 1500])

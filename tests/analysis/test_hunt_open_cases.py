@@ -3,9 +3,8 @@
 import numpy as np
 import pytest
 
-from tests.analysis.test_hunt_episodes import FEW_DAYS, HOST, PEER
-from tests.analysis.test_hunt_news import DAYS, HOME, cells, ip, named, news, store_of
-from tests.analysis.test_hunt_overlaps import on_the_last_day
+from tests.support.analysis.episodes import FEW_DAYS, HOST, PEER
+from tests.support.analysis.hunts import DAYS, HOME, cells, ip, named, news, on_the_last_day, store_of
 
 VICTIM = "10.1.1.80"
 BOTS = (40 << 24) + 65537 * np.arange(10)

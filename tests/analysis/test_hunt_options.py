@@ -13,7 +13,7 @@ from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.follow import Follower
 from hypersum.analysis.hunt.site_files import SiteFiles
 from tests.analysis.stores import publish
-from tests.analysis.test_commands import run
+from tests.support.analysis.commands import run
 
 DAY, WATCHED = "2026-03-02", "203.0.113.9"
 

@@ -5,7 +5,7 @@ import pytest
 from hypersum.periods import HOURS
 from hypersum.plan.manifest import TapHours
 from tests.analysis.stores import Memory
-from tests.analysis.test_hunt_news import DAYS, HOME, cells, news, store_of
+from tests.support.analysis.hunts import DAYS, HOME, cells, news, store_of
 
 HOST, WEEKDAYS = "10.2.0.1", DAYS[2:7]
 FIRST, SECOND, THIRD = WEEKDAYS[2:]

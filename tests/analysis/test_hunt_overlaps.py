@@ -10,12 +10,8 @@ from hypersum.analysis.hunt.site import Known, Site
 from hypersum.periods import HOURS
 from tests.analysis import planted
 from tests.analysis.stores import Memory, publish
-from tests.analysis.test_follow import DAY, USUAL
-from tests.analysis.test_hunt_news import DAYS, HOME, cells, ip, named, news, store_of
-
-
-def on_the_last_day(talks, days=DAYS):
-    return store_of(lambda day, hour: talks.get(hour, []) * (day == days[-1]), days)
+from tests.support.analysis.following import DAY, USUAL
+from tests.support.analysis.hunts import DAYS, HOME, cells, ip, named, news, on_the_last_day, store_of
 
 
 @pytest.mark.parametrize("days", [DAYS[-1:], DAYS])

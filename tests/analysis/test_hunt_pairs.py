@@ -17,27 +17,15 @@ from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.selection import Selection
 from hypersum.periods import HOURS, start_s
 from tests.analysis.stores import Memory
-from tests.analysis.test_hunt_news import DAYS, HOME, cells, ip, news
+from tests.support.analysis.hunts import DAYS, HOME, cells, news
+from tests.support.analysis.incidents import DAY, HOST, SUBNET, answered, inside, outside
 
-HOST, SUBNET, DAY = "10.1.1.80", ip("10.1.1.1"), DAYS[-2]
 STARTS = 1, 15
 SEED, PAIRS = 1, int(os.environ.get("HUNT_PAIRS", "12"))  # A large number tries all.
 
 
-def outside(count, hour):
-    return (40 + hour << 24) + 4099 * np.arange(count)
-
-
-def inside(count, hour):
-    return ip(f"10.{20 + hour}.0.1") + np.arange(count)
-
-
 def hosts(count, among):
     return SUBNET + np.arange(count) % among
-
-
-def answered(src, dst, packets=1, back=1):
-    return [cells(src, dst, packets), cells(dst, src, back)]
 
 
 # How many hours each lasts, and the cells of one of them. `at` is its first hour.

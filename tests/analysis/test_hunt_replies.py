@@ -2,9 +2,8 @@
 
 import pytest
 
-from tests.analysis.test_hunt_news import DAYS, HOME, cells, news
-from tests.analysis.test_hunt_overlaps import on_the_last_day
-from tests.analysis.test_hunt_pairs import HOST, answered, inside, outside
+from tests.support.analysis.hunts import DAYS, HOME, cells, news, on_the_last_day
+from tests.support.analysis.incidents import HOST, answered, inside, outside
 
 pytestmark = pytest.mark.parametrize("days", [DAYS[-1:], DAYS[-2:]], ids=len)
 FLOOD = answered(outside(3000, 60), HOST)

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.analysis.test_hunt_news import DAYS, HOME, cells, ip, named, news, store_of
+from tests.support.analysis.hunts import DAYS, HOME, cells, ip, named, news, store_of
 
 HOST, OTHER = "10.1.0.5", "10.1.0.6"
 

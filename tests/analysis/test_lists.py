@@ -12,6 +12,7 @@ from hypersum.analysis.lists import plain, reader
 from hypersum.analysis.lists.reader import AmbiguousList
 from hypersum.analysis.query.stats import parse_zones
 from hypersum.errors import HypersumError
+from tests.support.analysis.lists import read, save, short
 
 CLEAN = "192.0.2.0/24 2001:db8::/32 198.51.100.7"
 TWO = "10.1.0.0/24 10.2.0.0/24"
@@ -36,19 +37,6 @@ STIX = {
         {"name": "Relay", "pattern": "[ipv6-addr:value = '2001:db8::1'] OR [ipv4-addr:value = '10.0.0.2']"},
     ]
 }
-
-
-def short(value):
-    return repr(value)[:50]
-
-
-def save(tmp_path, data):
-    (path := tmp_path / "list").write_bytes(data.encode() if isinstance(data, str) else data)
-    return path
-
-
-def read(tmp_path, data, choice=""):
-    return Addresses.parse([f"@{save(tmp_path, data)}{choice}"], files=True)
 
 
 def advised(refusal, path):

@@ -9,8 +9,8 @@ from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.lists.reader import AmbiguousList, passed_over
 from hypersum.errors import HypersumError
 from tests.analysis.stores import publish
-from tests.analysis.test_commands import run
-from tests.analysis.test_lists import read, save, short
+from tests.support.analysis.commands import run
+from tests.support.analysis.lists import read, save, short
 
 INSIDE = {
     "http://192.0.2.2/a": "192.0.2.2",

@@ -18,7 +18,7 @@ from hypersum.periods import start_s
 from hypersum.store.folder import Folder
 from tests.analysis.silences import silent_links  # noqa: F401
 from tests.analysis.stores import pcap, publish, write_captures
-from tests.analysis.test_commands import read, run
+from tests.support.analysis.commands import read, run
 
 FIRST, BEFORE, DAY = "2026-03-01", "2026-03-02", "2026-03-03"
 STEADY, LATE = ("10.0.0.1", "10.9.9.9"), ("10.0.0.2", "10.9.9.9")

@@ -16,7 +16,7 @@ from hypersum.errors import HypersumError, NotFound
 from tests.analysis import oracle
 from tests.analysis.silences import silent_links  # noqa: F401
 from tests.analysis.stores import ARP, publish
-from tests.analysis.test_commands import counted_again, read, run
+from tests.support.analysis.commands import counted_again, read, run
 
 EARLIER, DAY = oracle.DAYS
 A, B, C = "10.0.0.1", "10.0.1.2", "2001:db8::3"

@@ -8,8 +8,8 @@ import pytest
 import hypersum
 from hypersum.errors import HypersumError, NotFound
 from tests.analysis.stores import publish
-from tests.analysis.test_commands import read, run
 from tests.console.browsing import console
+from tests.support.analysis.commands import read, run
 
 FIRST, SECOND, MISSING, FOURTH = (f"2026-03-0{n}" for n in range(1, 5))
 STEADY, NIGHTLY, NEW = ((f"10.0.0.{n}", "10.9.9.9") for n in range(1, 4))

@@ -9,7 +9,7 @@ from hypersum.analysis import asking, sweep
 from hypersum.analysis.reductions import Compare
 from hypersum.matrix.keys import Section
 from tests.analysis.stores import ipv4_cells
-from tests.analysis.test_tree import DAY, Fleet, opened
+from tests.support.analysis.fleet import DAY, Fleet, opened
 
 CELLS = 6_000_000
 DECODED_BYTES = 16 * CELLS

@@ -12,9 +12,9 @@ from hypersum.analysis.kept.conditions import Conditions
 from hypersum.errors import HypersumError
 from hypersum.store.folder import Folder
 from tests.analysis.stores import publish
-from tests.analysis.test_commands import DAY, SMALL, read
 from tests.faults.history import Failed
 from tests.faults.wire import Wire
+from tests.support.analysis.commands import DAY, SMALL, read
 
 
 @pytest.mark.parametrize("end", ["00:00", "0", f"{DAY}T00:00"])

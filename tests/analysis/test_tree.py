@@ -7,12 +7,11 @@ import threading
 from collections import Counter
 from concurrent.futures import Future, ThreadPoolExecutor
 from datetime import date, timedelta
-from itertools import pairwise
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from msgspec.structs import astuple, replace
+from msgspec.structs import astuple
 
 from hypersum.analysis import asking, requests, scan_plans, sweep, teams
 from hypersum.analysis.addresses import ends_of
@@ -25,7 +24,6 @@ from hypersum.analysis.query.seen import seen
 from hypersum.analysis.query.series import series
 from hypersum.analysis.query.stats import stats
 from hypersum.analysis.query.top import top
-from hypersum.analysis.requests import run_job
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.sites import Here
 from hypersum.analysis.store import open_source
@@ -34,68 +32,14 @@ from hypersum.analysis.view import View
 from hypersum.client.net.hedged_call import Race, Suspects
 from hypersum.client.net.transport import Transport
 from hypersum.errors import HypersumError, Unavailable
-from hypersum.matrix.add import summarize_sum
-from hypersum.plan import pages, records
-from hypersum.plan.bands import teams_of
-from hypersum.plan.manifest import Page
 from hypersum.server.jobs import Jobs
 from hypersum.server.turns import Turns
 from tests.analysis import oracle
 from tests.analysis.stores import Memory, ipv4_cells, write_captures
-from tests.analysis.test_commands import read
 from tests.client.commands import wait_for
-from tests.kept.test_jobs import QUERY, node_with
-
-DAY, SCANNER = "2027-01-04", "0.0.0.77"
-
-
-class Fleet(Memory):
-    """Many nodes in one process, which send each other encoded jobs. A day has a band for each team."""
-
-    def __init__(self, nodes, tile_cells):
-        super().__init__(tile_cells)
-        self.teams = [dict.fromkeys(team, 1) for team in teams_of([f"n{n}" for n in range(nodes)], 4)]
-        self.links, self.reader, self.dead = set(), Counter(), set()
-
-    def _period(self, inputs):
-        whole = super()._period(inputs)
-        tiles, bands = pages.read_tiles(self.part, whole), []
-        bounds = pairwise(len(tiles) * n // len(self.teams) for n in range(len(self.teams) + 1))
-        for team, (first, end) in zip(map(list, self.teams), bounds, strict=True):
-            if own := tuple(
-                replace(tile, ref=replace(tile.ref, holders=(team[n % len(team)], team[(n + 1) % len(team)])))
-                for n, tile in enumerate(tiles[first:end])
-            ):
-                summary = summarize_sum([self.blobs[int(t.ref.blob)] for t in own], own[0].lo, own[-1].hi)
-                page = Page(summary, own)
-                bands.append(pages.band_page(page, self._part(records.encode(page))))
-        return replace(whole, page=None, bands=tuple(bands), summary=whole.page)
-
-    def live_teams(self):
-        return self.teams
-
-    def roots(self):
-        return SimpleNamespace(cores=sum(map(len, self.teams)))
-
-    def run_job(self, _, job, on_reply, *_more):
-        reply = self.run_on("n0", job)
-        self.reader.update(calls=1, bytes=len(reply))
-        self.reader["largest"] = max(self.reader["largest"], len(reply))
-        return on_reply(records.encode((200, reply)))
-
-    def run_on(self, node, job):
-        def start(other, job, _):
-            self.links.add((node, other))
-            future = Future()
-            if other in self.dead:
-                future.set_exception(Unavailable("it is down"))
-            else:
-                future.set_result(job.decoded(self.run_on(other, job.encoded())))
-            return future
-
-        site = Here(self, self.teams)
-        site.me, site.node_of, site.start = node, str, start
-        return run_job(job, site)
+from tests.support.analysis.commands import read
+from tests.support.analysis.fleet import DAY, SCANNER, Fleet, opened
+from tests.support.kept.jobs import QUERY, node_with
 
 
 def traffic(cells):
@@ -106,10 +50,6 @@ def traffic(cells):
     }
     hours[1].append(ipv4_cells(77, 2**24 + np.arange(cells), 1))
     return hours
-
-
-def opened(store, **options):
-    return View.open(store, Selection.parse(DAY, **options))
 
 
 def listed(view):

@@ -2,7 +2,6 @@
 
 import random
 import shutil
-import struct
 import subprocess
 from itertools import permutations
 
@@ -12,9 +11,9 @@ from hypersum.build import build
 from hypersum.errors import Refused
 from tests.capture import forms, wire
 from tests.client.commands import cells_of, write
+from tests.support.build.rewritten import NG, pflog
 
 DAY, PACKETS = "2027-01-04", wire.traffic(300)
-NG = forms.Ng()
 
 
 def in_binary_time(bits):
@@ -26,12 +25,6 @@ def in_binary_time(bits):
 def logged(link, wrap):
     packets = [p._replace(frame=wrap(p.frame[14:]), wire=0) for p in PACKETS if p.pair[0] != "unaddressed"]
     return wire.pcap(packets, link, ">"), packets
-
-
-def pflog(packet):
-    return (
-        forms.pflog(packet, 100, 24)[:44] + struct.pack(">4I", 1, 2, 3, 4) + forms.pflog(packet, 100, 24)[60:]
-    )
 
 
 REWRITTEN = {f"2^-{bits}": in_binary_time(bits) for bits in (10, 20, 32)} | {

@@ -4,10 +4,10 @@ import asyncio
 from unittest.mock import patch
 
 from hypersum.protocol import api
-from tests.calls.test_held_between_nodes import FIRST, started
 from tests.client.commands import Traffic
 from tests.ops.days import connect
 from tests.simulation.loop import DAY, simulate
+from tests.support.calls.held import FIRST, started
 
 
 def test_a_day_waits_for_an_unlisted_tap_whose_sign_off_was_withdrawn():

@@ -11,19 +11,8 @@ from hypersum.errors import HypersumError
 from hypersum.node.ingest import Ingest
 from hypersum.node.transport import peer_route
 from hypersum.protocol import api
-from hypersum.protocol.config import Settings
-from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.whole_nodes import Cluster
-
-FIRST, SECOND = file_of(0, start_s=0, packets=5), file_of(1, start_s=100, packets=7)
-
-
-async def started():
-    cluster = Cluster([FIRST, SECOND], "abcabc", Settings())
-    await cluster.start_all()
-    await cluster.send(FIRST)
-    return cluster
+from tests.support.calls.held import FIRST, SECOND, started
 
 
 @contextmanager

@@ -7,8 +7,8 @@ import pytest
 
 from hypersum.protocol import api
 from hypersum.work.round import Round
-from tests.calls.test_held_between_nodes import FIRST, started
 from tests.simulation.loop import DAY, simulate
+from tests.support.calls.held import FIRST, started
 
 
 @pytest.mark.parametrize("asked", [False, True], ids=["unasked", "an operator asked too"])

@@ -27,7 +27,7 @@ from hypersum.errors import Refused
 from hypersum.native import _loops
 from tests.capture.counting import Trickle
 from tests.capture.fuzz import run_sanitized
-from tests.capture.test_handover import KINDS, SKIPPABLE, contents, traffic, zstd
+from tests.support.capture.decoding import KINDS, SKIPPABLE, contents, traffic, zstd
 
 STRATEGIES = [zlib.Z_DEFAULT_STRATEGY] * 4 + [zlib.Z_FIXED, zlib.Z_RLE, zlib.Z_HUFFMAN_ONLY]
 

@@ -11,8 +11,8 @@ from hypersum.capture.compression import NoHandOver
 from tests.capture import wire
 from tests.capture.counting import outcome
 from tests.capture.forms import NOON
-from tests.capture.test_handover import zstd
-from tests.capture.test_spoiling import Capture, packed, read
+from tests.support.capture.decoding import zstd
+from tests.support.capture.spoiling import Capture, packed, read
 
 
 @pytest.mark.parametrize(

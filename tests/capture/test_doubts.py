@@ -12,9 +12,9 @@ from hypersum.capture.formats import format_of
 from tests.capture import forms, wire
 from tests.capture.counting import outcome
 from tests.capture.forms import MACS, NOON, mpls, typed
-from tests.capture.test_endings import agreed
-from tests.capture.test_guessed_framing import pairs_of
-from tests.capture.test_handover import zstd
+from tests.support.capture.decoding import zstd
+from tests.support.capture.endings import agreed
+from tests.support.capture.pairs import pairs_of
 
 NOON_US = NOON * 10**6
 BEFORE = wire.traffic(20)

@@ -12,18 +12,12 @@ from hypersum.capture.tunnels import tunnel_notice
 from tests.capture import forms
 from tests.capture.counting import outcome
 from tests.capture.forms import COMPRESSORS, FORMATS, HOUR, MACS, NOON, V4, V6, Ng, ethernet, ip, pcap
+from tests.support.capture.endings import FRAME, agreed
 
 PACKETS, KEYS = forms.traffic(12)
-FRAME = ethernet(ip(*V4, b"\1\2\3\4"))
 NG = Ng()
 TEXT = b"24 packets captured\n24 packets received by filter\n0 packets dropped by kernel\n"
 SOME_FORMATS = ["pcap", "pcap-modified-big-endian", "pcapng", "pcapng-big-endian", "erf"]
-
-
-def agreed(data, step=29):
-    whole = outcome(data)
-    assert outcome(data, range(0, len(data) + 1, step)) == whole
-    return whole
 
 
 def check(data, packets, *, cut_short=False, step=29):

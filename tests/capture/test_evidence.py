@@ -1,9 +1,7 @@
 """Evidence holds exactly the counted packets that were asked for, and tshark reads it."""
 
 import io
-import shutil
 import struct
-import subprocess
 import zlib
 from collections import Counter
 
@@ -13,11 +11,10 @@ from hypersum.capture.evidence import PcapngWriter
 from tests.capture import forms
 from tests.capture.counting import copy_piece, count
 from tests.capture.forms import FORMATS, HOUR, LINKS, NOON, V4, V6, Ng, ethernet, ip
+from tests.support.capture.tshark import needs_tshark, tshark
 
 PACKETS, KEYS = forms.traffic(300)
 NG = Ng()
-
-needs_tshark = pytest.mark.skipif(not shutil.which("tshark"), reason="tshark is not installed")
 
 
 def evidence(*captures):
@@ -25,12 +22,6 @@ def evidence(*captures):
     for data in captures:
         copy_piece(io.BytesIO(data), None, last=True, skip=0, end=count(data).census.end, writer=writer)
     return out.getvalue()
-
-
-def tshark(data, *fields):
-    command = ["tshark", "-n", "-r", "-", "-T", "fields", *(f"-e{field}" for field in fields)]
-    output = subprocess.run(command, input=data, capture_output=True, check=True).stdout
-    return [tuple(filter(None, line.split("\t"))) for line in output.decode().splitlines()]
 
 
 @pytest.mark.parametrize("name", FORMATS)

@@ -11,6 +11,7 @@ from hypersum.errors import Refused
 from tests.capture import forms
 from tests.capture.counting import count
 from tests.capture.forms import HOUR, MACS, NOON, V4, V6, mpls, pcap, typed, vlan
+from tests.support.capture.pairs import pairs_of
 
 ARP = b"\x08\x06\0\1\x08\0\6\4\0\1"
 
@@ -24,14 +25,6 @@ def udp(src, dst, size=30, *, flow=0, options=b""):
     header = struct.pack(">BxHH2xBB2x", first, total, flow, 64, 17) + addresses + options
     checksum = -int.from_bytes(header) % 0xFFFF
     return header[:10] + checksum.to_bytes(2) + header[12:] + bytes(size)
-
-
-def pairs_of(frames, link=1, snap_length=9999):
-    records = [
-        struct.pack("<4I", NOON, 0, len(frame[:snap_length]), len(frame)) + frame[:snap_length]
-        for frame in frames
-    ]
-    return {key[1:]: packets for key, packets in count(pcap([], link) + b"".join(records)).cells.items()}
 
 
 def random_macs(rng):

@@ -17,17 +17,11 @@ from hypersum.native import _loops
 from tests.capture import forms
 from tests.capture.counting import outcome
 from tests.capture.forms import COMPRESSORS, FORMATS, NOON, V4, Ng, ethernet, ip
+from tests.support.capture.hashing import mix
 
 PACKETS, _ = forms.traffic(300)
 FRAME = ethernet(ip(*V4, bytes(range(32))))
 NG = Ng()
-
-
-def mix(z):
-    z = (z + 0x9E3779B97F4A7C15) % 2**64
-    z = (z ^ z >> 30) * 0xBF58476D1CE4E5B9 % 2**64
-    z = (z ^ z >> 27) * 0x94D049BB133111EB % 2**64
-    return z ^ z >> 31
 
 
 FACTORS = [(mix(place) << 3 | 5) % 2**32 for place in range(32)]

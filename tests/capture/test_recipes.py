@@ -20,7 +20,7 @@ from hypersum.capture.streams import StoredPiece
 from hypersum.errors import InvariantError, Unavailable
 from hypersum.native import _loops
 from tests.capture.fuzz_decoders import fuzz, prepared, unprepared
-from tests.capture.test_handover import KINDS, SKIPPABLE, contents, decode, every, traffic, zstd
+from tests.support.capture.decoding import KINDS, SKIPPABLE, contents, decode, every, traffic, zstd
 
 
 def in_parts(pack, data, between=b""):

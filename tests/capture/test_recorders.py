@@ -11,10 +11,11 @@ from hypersum.build import build
 from hypersum.capture import records
 from hypersum.errors import HypersumError
 from hypersum.periods import day_of
-from tests.analysis.test_commands import read
 from tests.capture import forms
-from tests.capture.forms import COMPRESSORS
-from tests.capture.test_endings import FRAME, NOON, agreed, outcome, pcap
+from tests.capture.counting import outcome
+from tests.capture.forms import COMPRESSORS, NOON, pcap
+from tests.support.analysis.commands import read
+from tests.support.capture.endings import FRAME, agreed
 
 
 def test_stenographers_blocks_are_refused_by_name():

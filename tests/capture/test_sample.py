@@ -11,7 +11,7 @@ from hypersum.capture.searching import search
 from hypersum.periods import DAY_S
 from tests.capture import forms, wire
 from tests.capture.counting import outcome
-from tests.capture.test_identity import mix
+from tests.support.capture.hashing import mix
 
 PACKETS = wire.traffic(3000, step_us=3001, sizes=range(20, 200))
 

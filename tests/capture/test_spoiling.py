@@ -3,88 +3,29 @@
 SPOILING_SEEDS=50 tries more captures than the one of each kind.
 """
 
-import gzip
-import io
 import os
 import random
 from contextlib import suppress
-from itertools import chain
 
-import lz4.frame
-import numpy as np
 import pytest
-import zstandard
 
-from hypersum.capture.compression import Content, NoHandOver
-from hypersum.capture.records import DETAIL, Bookmark, Records
-from hypersum.capture.window import Position, Window
-from hypersum.errors import Refused
+from hypersum.capture.compression import NoHandOver
 from tests.capture import forms, wire
 from tests.capture.counting import outcome
 from tests.capture.forms import NOON
-from tests.capture.test_handover import zstd
+from tests.support.capture.spoiling import KINDS, PACKINGS, Capture, packed, read
 
-KINDS = {
-    "busy": {},
-    "quiet": {"step_us": 2_000_017},
-    "offloaded": {"offloaded": True},
-    "sliced": {"snap": 64, "sizes": range(40, 900)},
-}
 FILLS = {
     "zeros": bytes(700),
     "erased": b"\xff" * 700,
     "lines": wire.CLOSING_LINES,
     "more": wire.CLOSING_LINES * 3,
 }
-PACKINGS = forms.COMPRESSORS | {
-    "gzip-stored": lambda data: gzip.compress(data, 0, mtime=0),
-    "zstd-blocks": lambda data: zstd(data, flush_every=700),
-    "zstd-unchecked": zstandard.compress,
-    "pzstd": lambda data: forms.members(lambda part: b"\x50\x2a\x4d\x18\4\0\0\0size" + zstd(part), data, 700),
-    "lz4-unchecked": lz4.frame.compress,
-    "lz4-frames": lambda data: forms.members(forms.COMPRESSORS["lz4"], data, 700),
-}
 CHECKED = [name for name in PACKINGS if "unchecked" not in name]
 
 each_seed = pytest.mark.parametrize("seed", range(int(os.environ.get("SPOILING_SEEDS", "1"))))
 each_format = pytest.mark.parametrize("name", wire.FORMATS)
 each_kind = pytest.mark.parametrize("kind", KINDS)
-
-
-def read(data):
-    """Each packet's second and key, and whether the file is called cut short. None if it is refused.
-
-    It makes no leaves, which would take most of the time.
-    """
-    content, records, found = Content(io.BytesIO(data)), Records(Bookmark()), []
-    window, detail = Window(Position(), room=1), np.empty(1, DETAIL)
-    try:
-        for chunk in chain(content, [b""]):
-            records.feed(chunk)
-            while records.ready:
-                window.clear()
-                records.walk(window, 1, detail)
-                found += [(window.latest_s, keys.tobytes()) for keys in window.keys().values()]
-    except Refused as error:
-        assert str(error).startswith("offset ")
-        return None
-    return found, records.cut_short or content.cut_short
-
-
-class Capture:
-    def __init__(self, name, kind, seed, count=8, **options):
-        packets = wire.traffic(count, seed=seed, **KINDS[kind] | options)
-        self.data = (write := wire.FORMATS[name])(packets)
-        self.ends = [len(write(packets[:n])) for n in range(count + 1)]
-        self.packets, cut_short = read(self.data)
-        assert not cut_short and outcome(self.data)["cells"] == wire.cells(packets)
-
-    def whole_before(self, at):
-        return sum(end <= at for end in self.ends[1:])
-
-    def offsets(self):
-        """Those of all but the first records, which decide whether it is a capture at all."""
-        return range(self.ends[2], len(self.data) + 1)
 
 
 def check_beginning(result, capture, at, *, may_refuse):
@@ -209,11 +150,6 @@ def test_no_contents_and_no_clock_get_a_sound_file_refused(name, snap, seed):
     counted = outcome(wire.FORMATS[name](packets))
     assert not isinstance(counted, str), counted
     assert (counted["cells"], counted["cut_short"]) == (wire.cells(packets), False)
-
-
-def packed(packing, seed, name="pcap", **options):
-    capture = Capture(name, "busy", seed, 20, **options)
-    return capture, PACKINGS[packing](capture.data)
 
 
 @each_seed

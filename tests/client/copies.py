@@ -20,7 +20,7 @@ from hypersum.plan.receipt import Parent, Segment
 from hypersum.plan.stored import Piece, Stored, pack
 from hypersum.work.intake import admit
 from hypersum.work.pieces import first_carry
-from tests.records.test_rule import World
+from tests.support.records.world import World
 
 DAYS = "2027-01-04", "2027-01-05"
 UNTIMED_DAY = "1970-01-01"  # Where `editcap` dates the packets that have no time.

@@ -16,9 +16,9 @@ from hypersum.client.spool.files import IDLE_S
 from hypersum.errors import Unavailable
 from hypersum.periods import DAY_S, start_s
 from tests.capture import forms
-from tests.client.test_live import Capture, tap  # noqa: F401
-from tests.client.test_lost_files import capture_at, signs_monday_off, spool  # noqa: F401
-from tests.client.test_watch import MONDAY, TUESDAY
+from tests.support.client.live import Capture, tap  # noqa: F401
+from tests.support.client.lost_files import capture_at, signs_monday_off, spool  # noqa: F401
+from tests.support.client.watcher import MONDAY, TUESDAY
 
 
 @pytest.fixture

@@ -16,9 +16,9 @@ from hypersum.plan.compaction import RUN_APPENDS
 from hypersum.plan.receipt import VOID
 from hypersum.protocol import api
 from tests.client.commands import cells_of, json_lines, run, wait_for
-from tests.client.test_live import Capture, Tap
 from tests.kept.stale import plan_in_this_process
 from tests.ops.days import end
+from tests.support.client.live import Capture, Tap
 
 COUNTS = [100 + 10 * at for at in range(RUN_APPENDS + 2)]
 

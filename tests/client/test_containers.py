@@ -17,7 +17,7 @@ from hypersum.periods import start_s
 from hypersum.store.folder import CATALOG_FILE
 from tests.client.commands import COMMAND, run, write
 from tests.client.spools import NotingCluster
-from tests.client.test_watch import MONDAY, TUESDAY, pcap
+from tests.support.client.watcher import MONDAY, TUESDAY, pcap
 
 
 @pytest.fixture

@@ -9,8 +9,8 @@ from hypersum.errors import Refused
 from hypersum.periods import DAY_S
 from tests.capture import wire
 from tests.client.copies import with_days
-from tests.client.test_live import Capture, tap  # noqa: F401
-from tests.client.test_stray_times import US, at, gaps_of, minute
+from tests.support.client.live import Capture, tap  # noqa: F401
+from tests.support.client.stray_times import US, at, gaps_of, minute
 
 FILLER = minute(9)[0]._replace(time_us=946684800 * US)
 

@@ -14,8 +14,8 @@ from hypersum.client.send.watch import Watcher
 from hypersum.client.spool.files import IDLE_S
 from hypersum.periods import start_s
 from tests.client.spools import NotingCluster
-from tests.client.test_live import Capture
-from tests.client.test_watch import MONDAY, TUESDAY
+from tests.support.client.live import Capture
+from tests.support.client.watcher import MONDAY, TUESDAY
 
 PACKETS = 300
 

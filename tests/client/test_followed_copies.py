@@ -11,10 +11,10 @@ import pytest
 
 from hypersum.errors import ChainEnded, Refused
 from hypersum.periods import start_s
-from tests.build.test_copies import NG
 from tests.capture import forms
 from tests.client.copies import DAYS, UNTIMED_DAY, with_days
-from tests.client.test_copy_histories import COUNT, File, Tap, check_once, data_of, refusal_of
+from tests.support.build.rewritten import NG
+from tests.support.client.copy_histories import COUNT, File, Tap, check_once, data_of, refusal_of
 
 pytestmark = pytest.mark.skipif(not shutil.which("editcap"), reason="needs editcap")
 

@@ -8,7 +8,7 @@ import pytest
 from hypersum.errors import Refused
 from tests.capture import wire
 from tests.client.copies import with_days
-from tests.client.test_shared_packets import follow, link
+from tests.support.client.links import follow, link
 
 
 async def require_each_once(days, earlier, appends):

@@ -5,7 +5,7 @@ import pytest
 from hypersum.errors import Refused
 from tests.capture import wire
 from tests.client.copies import with_days
-from tests.client.test_shared_packets import link
+from tests.support.client.links import link
 
 
 @pytest.mark.parametrize("tap", "ab")

@@ -7,48 +7,14 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from hypersum.analysis.store import open_source
-from hypersum.client.cluster import Cluster
 from hypersum.periods import day_of, start_s
-from tests.capture import test_public as public
 from tests.capture.forms import COMPRESSORS, bulk, bulk_cells
-from tests.client.commands import Traffic, cells_of, json_lines, run, write
+from tests.client.commands import Traffic, json_lines, run, write
+from tests.support.capture import public
+from tests.support.client.ways import ByBuild, ByCluster, way  # noqa: F401
 
 
-class ByBuild:
-    def __init__(self, folder):
-        self.store = folder / "store"
-
-    def deliver(self, *words, **options):
-        return run("build", *words, "--out", self.store, "--jobs", 2, **options)
-
-    def deliver_despite_refusals(self, *words):
-        return self.deliver(*words, "--skip-refused", code=1)
-
-    def cells(self, day):
-        return cells_of(self.store, day)
-
-
-class ByCluster:
-    def __init__(self, cluster):
-        self.store = cluster.client_file
-
-    def deliver(self, *words, **options):
-        return run("send", *words, "--store", self.store, **options)
-
-    def deliver_despite_refusals(self, *words):
-        return self.deliver(*words, code=1)
-
-    def cells(self, day):
-        Cluster(self.store).publish(day, 60)
-        return cells_of(self.store, day)
-
-
-@pytest.fixture(params=["build", "cluster"])
-def way(request, tmp_path):
-    return ByBuild(tmp_path) if request.param == "build" else ByCluster(request.getfixturevalue("cluster"))
-
-
-def test_resent_renamed_and_recompressed_copies_count_once(way, day, tmp_path):
+def test_resent_renamed_and_recompressed_copies_count_once(way, day, tmp_path):  # noqa: F811
     traffic = Traffic(day)
     way.deliver(write(tmp_path / "east/a.pcap", traffic.pcap()))
     for name, compress in COMPRESSORS.items():
@@ -61,7 +27,7 @@ def test_resent_renamed_and_recompressed_copies_count_once(way, day, tmp_path):
 
 
 @pytest.mark.parametrize("order", [(0, 1, 2), (2, 0, 1), (1, 2, 0), "together", "at once"], ids=str)
-def test_a_growing_file_counts_once(way, day, tmp_path, order):
+def test_a_growing_file_counts_once(way, day, tmp_path, order):  # noqa: F811
     traffic = Traffic(day)
     versions = [traffic.pcap(100), traffic.pcap(201)[:-5], COMPRESSORS["gzip"](traffic.pcap())]
     paths = [write(tmp_path / f"east/{i}.pcap", version) for i, version in enumerate(versions)]
@@ -76,21 +42,21 @@ def test_a_growing_file_counts_once(way, day, tmp_path, order):
     assert way.cells(day) == traffic.cells()
 
 
-def test_a_name_that_grows_and_is_then_reused(way, day, tmp_path):
+def test_a_name_that_grows_and_is_then_reused(way, day, tmp_path):  # noqa: F811
     first, second = Traffic(day), Traffic(day, seed=1)
     for data in (first.pcap(120), first.pcap(), second.pcap()):
         way.deliver(write(tmp_path / "east/now.pcap", data))
     assert way.cells(day) == first.cells() + second.cells()
 
 
-def test_files_that_merely_start_alike_both_count(way, day, tmp_path):
+def test_files_that_merely_start_alike_both_count(way, day, tmp_path):  # noqa: F811
     first, second = Traffic(day), Traffic(day, 400, seed=1)
     second.packets[:10], second.keys[:10] = first.packets[:10], first.keys[:10]
     way.deliver(write(tmp_path / "east/a.pcap", first.pcap()), write(tmp_path / "east/b.pcap", second.pcap()))
     assert way.cells(day) == first.cells() + second.cells()
 
 
-def test_a_late_file_makes_a_new_version_and_the_old_one_stays(way, day, tmp_path):
+def test_a_late_file_makes_a_new_version_and_the_old_one_stays(way, day, tmp_path):  # noqa: F811
     first, late = Traffic(day), Traffic(day, 50, seed=1)
     way.deliver(write(tmp_path / "east/a.pcap", first.pcap()))
     assert way.cells(day) == first.cells()
@@ -100,7 +66,7 @@ def test_a_late_file_makes_a_new_version_and_the_old_one_stays(way, day, tmp_pat
     assert (source.manifest(day).version, source.manifest(day, version=1).cutoff) == (2, 1)
 
 
-def test_each_odd_file_is_named_and_the_rest_are_counted(way, day, tmp_path):
+def test_each_odd_file_is_named_and_the_rest_are_counted(way, day, tmp_path):  # noqa: F811
     good, cut, bad = Traffic(day), Traffic(day, seed=1), Traffic(day, seed=2)
     files = {
         "good [b]é #?%.pcap": good.pcap(),
@@ -125,7 +91,7 @@ def test_each_odd_file_is_named_and_the_rest_are_counted(way, day, tmp_path):
     assert "\x1b" not in done.err + done.out
 
 
-def test_status_names_each_window_across_hours_and_days(way, day, tmp_path):
+def test_status_names_each_window_across_hours_and_days(way, day, tmp_path):  # noqa: F811
     midnight_s = start_s(day) + 86400
     seconds = [midnight_s - 4000] * 150_000 + [midnight_s - 1] * 100_000 + [midnight_s] * 100_001
     sources = [7] * len(seconds)
@@ -147,7 +113,7 @@ def test_status_names_each_window_across_hours_and_days(way, day, tmp_path):
 @pytest.mark.skipif(not public.CAPTURES, reason="HYPERSUM_CAPTURES is not set")
 @pytest.mark.parametrize("kind", ["build", "cluster"])
 def test_public_captures_match_tshark(kind, start_cluster, tmp_path):
-    way = ByBuild(tmp_path) if kind == "build" else ByCluster(start_cluster(6))
+    way = ByBuild(tmp_path) if kind == "build" else ByCluster(start_cluster(6))  # noqa: F811
     # These have all the packets of erf-ethernet.erf, or its first five, in other forms. So they add nothing.
     copies = {"erf-in-pcap.pcap", "erf-provenance.erf", "xz.erf.xz"}
     for path in public.CAPTURES:

@@ -21,9 +21,9 @@ from hypersum.client.spool.notes_file import state_folder
 from hypersum.periods import DAY_S, start_s
 from tests.client.commands import Traffic
 from tests.client.spools import NotingCluster
-from tests.client.test_lost_files import capture_at
-from tests.client.test_notes import LOST, damage
-from tests.client.test_watch import MONDAY, TUESDAY, WEDNESDAY, Tap
+from tests.support.client.lost_files import capture_at
+from tests.support.client.notes import LOST, damage
+from tests.support.client.watcher import MONDAY, TUESDAY, WEDNESDAY, Tap
 
 
 def still_open(reason):

@@ -3,7 +3,6 @@
 import os
 import random
 import re
-import shutil
 import sqlite3
 import struct
 import threading
@@ -18,9 +17,6 @@ from msgspec.structs import replace
 
 from hypersum.client.cluster import Cluster
 from hypersum.client.progress import progress
-from hypersum.client.send import open_files
-from hypersum.client.send.sending import Sender
-from hypersum.client.send.watch import Watcher
 from hypersum.client.spool import appends
 from hypersum.client.spool.notes_file import state_folder
 from hypersum.console.filling import filling
@@ -32,118 +28,12 @@ from tests.capture import forms
 from tests.client.commands import cells_of, health, json_lines, run, write
 from tests.client.spools import pretend_nfs
 from tests.cluster.plain import coordinators_metrics
-
-
-class Killed(Exception):
-    pass
-
-
-class Link(Cluster):
-    """Notes what is sent, and fails before or after an upload as the test says."""
-
-    def __init__(self, client_file):
-        super().__init__(client_file)
-        self.sent, self.signed, self.before, self.after = [], [], None, None
-
-    def upload(self, tap, name, body, **options):
-        if self.before:
-            raise self.before
-        ack = super().upload(tap, name, body, **options)
-        if body != appends.NO_RECORDS:  # That only asks for a confirmation.
-            self.sent.append((name, options["parent"].packets if options.get("parent") else 0, ack.packets))
-        if failure := self.after:
-            self.after = None
-            raise failure
-        return ack
-
-    def call(self, call, **options):
-        if isinstance(call, api.SignOff):
-            self.signed.append(call.day)
-        return super().call(call, **options)
-
-
-class Capture:
-    """Packets in order, `step_s` apart."""
-
-    def __init__(self, first_s, size=600, seed=0, form="pcap", step_s=0.1):
-        packets, keys = forms.traffic(size, seed)
-        seconds = [int(first_s + at * step_s) for at in range(size)]
-        self.packets = [(second, frame) for second, (_, frame) in zip(seconds, packets, strict=True)]
-        self.keys = [(second // 3600, *pair) for second, (_, *pair) in zip(seconds, keys, strict=True)]
-        self.form = forms.FORMATS[form]
-
-    def data(self, count=None):
-        return self.form(self.packets[:count])
-
-    def cells(self, count=None):
-        return Counter(self.keys[:count])
-
-
-class Tap:
-    def __init__(self, folder, cluster, day):
-        self.folder, self.store, self.day = folder, cluster.client_file, day
-        self.noon_s = start_s(day) + DAY_S // 2
-        self.link, self.now_s, self.lines, self.notes = Link(self.store), self.noon_s, [], []
-        self.remove_sent, self.file, self.watcher = True, None, None
-        folder.mkdir()
-        self.restart()
-
-    def restart(self):
-        if self.watcher:
-            self.watcher.close()
-        sender = Sender(self.link, on_file=self.lines.append, on_note=self.notes.append)
-        self.watcher = Watcher(sender, [self.folder], remove_sent=self.remove_sent, clock=lambda: self.now_s)
-
-    def lose_notes(self):
-        self.watcher.close()
-        shutil.rmtree(state_folder())
-        self.restart()
-
-    def wait(self, seconds=open_files.APPEND_S + 1, steps=5):
-        for _ in range(steps):
-            self.watcher.step()
-            self.now_s += seconds / (steps - 1)
-
-    def open(self, name):
-        self.close()
-        self.file = (self.folder / name).open("wb", buffering=0)
-
-    def grow(self, data):
-        self.file.write(data[self.file.tell() :])
-
-    def close(self):
-        if self.file:
-            self.file.close()
-
-    def follow(self, capture, counts, name="a.pcap"):
-        self.open(name)
-        for count in counts:
-            self.grow(capture.data(count))
-            self.wait()
-
-    def names(self):
-        return sorted(path.name for path in self.folder.iterdir())
-
-    def cells(self):
-        days = [day for day in (self.day, next_day(self.day)) if self.link.call(api.GetDay(day)).receipts]
-        return sum((self.link.publish(day) and cells_of(self.store, day) for day in days), Counter())
-
-
-def next_day(day):
-    return day_of(start_s(day) // 3600 + 24)
-
-
-@pytest.fixture
-def tap(tmp_path, cluster, past_day):
-    tap = Tap(tmp_path / "east", cluster, past_day)
-    yield tap
-    tap.close()
-    tap.watcher.close()
+from tests.support.client.live import Capture, Killed, Tap, tap  # noqa: F401
 
 
 @pytest.mark.parametrize("form", ["pcap", "pcap-nano-big-endian", "pcapng", "pcapng-big-endian", "erf"])
 @pytest.mark.usefixtures("as_if_rotated")
-def test_each_whole_record_is_sent_once_while_the_file_is_open(tap, form):
+def test_each_whole_record_is_sent_once_while_the_file_is_open(tap, form):  # noqa: F811
     capture = Capture(tap.noon_s, form=form)
     tap.open("a.pcap")
     for count, more in (0, -5), (40, 9), (40, 11), (150, 0), (151, 30), (599, 1):
@@ -160,7 +50,7 @@ def test_each_whole_record_is_sent_once_while_the_file_is_open(tap, form):
 
 
 @pytest.mark.usefixtures("as_if_rotated")
-def test_interfaces_and_sections_that_come_later_in_a_pcapng_file_hold_for_later_appends(tap):
+def test_interfaces_and_sections_that_come_later_in_a_pcapng_file_hold_for_later_appends(tap):  # noqa: F811
     capture, little, big = Capture(tap.noon_s, 400), forms.Ng(), forms.Ng(">")
     parts = [forms.pcapng(capture.packets[:100]), little.interface(resolution=9)]
     parts += [b"".join(little.packet(s * 10**9, frame, 1) for s, frame in capture.packets[100:200])]
@@ -181,7 +71,7 @@ def test_interfaces_and_sections_that_come_later_in_a_pcapng_file_hold_for_later
 @pytest.mark.parametrize("codec", ["gzip", "zstd"])
 @pytest.mark.parametrize("remove_sent", [False, True])
 @pytest.mark.usefixtures("as_if_rotated")
-def test_a_file_that_is_compressed_at_once_is_finished_and_not_sent_again(tap, codec, remove_sent):
+def test_a_file_that_is_compressed_at_once_is_finished_and_not_sent_again(tap, codec, remove_sent):  # noqa: F811
     tap.remove_sent, capture = remove_sent, Capture(tap.noon_s)
     tap.restart()
     tap.follow(capture, [200])
@@ -198,7 +88,7 @@ def test_a_file_that_is_compressed_at_once_is_finished_and_not_sent_again(tap, c
 
 
 @pytest.mark.usefixtures("as_if_rotated")
-def test_a_closed_file_that_differs_from_its_appends_is_not_removed_unsent(tap):
+def test_a_closed_file_that_differs_from_its_appends_is_not_removed_unsent(tap):  # noqa: F811
     capture = Capture(tap.noon_s)
     tap.follow(capture, [200, 600])
     changed = Capture(tap.noon_s)
@@ -213,7 +103,7 @@ def test_a_closed_file_that_differs_from_its_appends_is_not_removed_unsent(tap):
 
 
 @pytest.mark.usefixtures("as_if_rotated")
-def test_a_restart_goes_on_from_its_notes_and_removes_nothing_on_their_word(tap):
+def test_a_restart_goes_on_from_its_notes_and_removes_nothing_on_their_word(tap):  # noqa: F811
     capture = Capture(tap.noon_s)
     tap.follow(capture, [200])
     tap.restart()
@@ -229,7 +119,7 @@ def test_a_restart_goes_on_from_its_notes_and_removes_nothing_on_their_word(tap)
     assert (tap.names(), tap.cells()) == ([], capture.cells(400))
 
 
-def test_hours_of_backlog_in_an_open_file_go_in_bounded_appends(tap, monkeypatch):
+def test_hours_of_backlog_in_an_open_file_go_in_bounded_appends(tap, monkeypatch):  # noqa: F811
     monkeypatch.setattr(appends, "READ_BYTES", 1000)
     monkeypatch.setattr(appends, "APPEND_CONTENT_BYTES", 15_000)
     capture = Capture(tap.noon_s, 1200)
@@ -244,7 +134,7 @@ def test_hours_of_backlog_in_an_open_file_go_in_bounded_appends(tap, monkeypatch
 
 
 @pytest.mark.parametrize("change", ["none", "grows", "another end"])
-def test_the_next_append_is_cut_while_one_is_sent(tap, monkeypatch, change):
+def test_the_next_append_is_cut_while_one_is_sent(tap, monkeypatch, change):  # noqa: F811
     monkeypatch.setattr(appends, "READ_BYTES", 1000)
     monkeypatch.setattr(appends, "APPEND_CONTENT_BYTES", 15_000)
     old, new = Capture(tap.noon_s, 1200), Capture(tap.noon_s + (change == "another end"), 1200)
@@ -278,7 +168,7 @@ def test_the_next_append_is_cut_while_one_is_sent(tap, monkeypatch, change):
 
 
 @pytest.mark.parametrize("ending", [b"", b"\0\1\2", b"\xff" * 16], ids=["sound", "cut", "damaged"])
-def test_a_closed_plain_file_is_sent_compressed(tap, ending):
+def test_a_closed_plain_file_is_sent_compressed(tap, ending):  # noqa: F811
     capture = Capture(tap.noon_s, 3000)
     write(tap.folder / "a.pcap", data := capture.data() + ending + capture.data()[24:] * (len(ending) > 3))
     tap.wait()
@@ -294,7 +184,7 @@ def test_a_closed_plain_file_is_sent_compressed(tap, ending):
 @pytest.mark.parametrize("restart", [False, True])
 @pytest.mark.parametrize("shared", [0, 150])
 @pytest.mark.parametrize("size", [180, 600])
-def test_a_truncated_name_never_splices_two_captures(tap, restart, shared, size):
+def test_a_truncated_name_never_splices_two_captures(tap, restart, shared, size):  # noqa: F811
     old, new = Capture(tap.noon_s), Capture(tap.noon_s + 1, size)  # Their records have the same offsets.
     new.packets[:shared], new.keys[:shared] = old.packets[:shared], old.keys[:shared]
     tap.follow(old, [200, 300])
@@ -309,7 +199,7 @@ def test_a_truncated_name_never_splices_two_captures(tap, restart, shared, size)
 
 @pytest.mark.parametrize("zeros", [0, 5000])
 @pytest.mark.usefixtures("as_if_rotated")
-def test_a_power_cut_that_shortens_the_file_loses_nothing_acknowledged(tap, zeros):
+def test_a_power_cut_that_shortens_the_file_loses_nothing_acknowledged(tap, zeros):  # noqa: F811
     capture = Capture(tap.noon_s)
     tap.follow(capture, [200, 400, 600])
     tap.close()
@@ -320,7 +210,7 @@ def test_a_power_cut_that_shortens_the_file_loses_nothing_acknowledged(tap, zero
 
 
 @pytest.mark.parametrize("counts", [[200, 400, 600], [400, 500, 600]])
-def test_a_file_counts_once_in_each_of_its_days_wherever_its_appends_end(tap, counts):
+def test_a_file_counts_once_in_each_of_its_days_wherever_its_appends_end(tap, counts):  # noqa: F811
     midnight_s = start_s(tap.day) + DAY_S
     tap.now_s = midnight_s - 10
     tap.follow(Capture(midnight_s - 30), counts)
@@ -330,7 +220,7 @@ def test_a_file_counts_once_in_each_of_its_days_wherever_its_appends_end(tap, co
         run("verify", day, "--store", tap.store)
 
 
-def test_a_day_is_signed_off_while_the_file_that_crosses_midnight_is_open(tap):
+def test_a_day_is_signed_off_while_the_file_that_crosses_midnight_is_open(tap):  # noqa: F811
     midnight_s = start_s(tap.day) + DAY_S
     capture, tap.now_s = Capture(midnight_s - 30), midnight_s - 10
     tap.follow(capture, [200, 300])
@@ -344,7 +234,7 @@ def test_a_day_is_signed_off_while_the_file_that_crosses_midnight_is_open(tap):
     assert tap.cells() == capture.cells()
 
 
-def test_a_day_is_signed_off_while_its_last_file_is_still_being_compressed(tap):
+def test_a_day_is_signed_off_while_its_last_file_is_still_being_compressed(tap):  # noqa: F811
     midnight_s = start_s(tap.day) + DAY_S
     last, tap.now_s = Capture(midnight_s - 60), midnight_s
     tap.follow(last, [200])
@@ -359,7 +249,7 @@ def test_a_day_is_signed_off_while_its_last_file_is_still_being_compressed(tap):
         assert "a.pcap" in tap.names()
 
 
-def test_deleting_a_day_ends_its_chains_so_that_no_beginning_is_left_out(tap):
+def test_deleting_a_day_ends_its_chains_so_that_no_beginning_is_left_out(tap):  # noqa: F811
     midnight_s = start_s(tap.day) + DAY_S
     capture, tap.now_s = Capture(midnight_s - 20), midnight_s + 60
     tap.follow(capture, [150, 300, 400])
@@ -370,7 +260,7 @@ def test_deleting_a_day_ends_its_chains_so_that_no_beginning_is_left_out(tap):
     assert (tap.link.sent[3:], tap.cells()) == ([("a.pcap", 0, 600)], capture.cells())
 
 
-def test_a_chain_that_keeps_ending_at_one_place_starts_ever_more_rarely(tap, monkeypatch):
+def test_a_chain_that_keeps_ending_at_one_place_starts_ever_more_rarely(tap, monkeypatch):  # noqa: F811
     def refusing(*arguments, parent=None, **options):
         if parent:
             raise ChainEnded("it may be a copy")
@@ -388,7 +278,7 @@ def test_a_chain_that_keeps_ending_at_one_place_starts_ever_more_rarely(tap, mon
     assert tap.cells() == capture.cells()
 
 
-def test_a_chain_that_was_ended_for_hours_goes_on_within_minutes_once_it_may(tap, monkeypatch):
+def test_a_chain_that_was_ended_for_hours_goes_on_within_minutes_once_it_may(tap, monkeypatch):  # noqa: F811
     def refusing(*arguments, parent=None, **options):
         if parent:
             raise ChainEnded("it may be a copy")
@@ -405,7 +295,7 @@ def test_a_chain_that_was_ended_for_hours_goes_on_within_minutes_once_it_may(tap
     assert tap.cells() == capture.cells()
 
 
-def test_an_append_to_nothing_is_refused_with_its_own_error(tap):
+def test_an_append_to_nothing_is_refused_with_its_own_error(tap):  # noqa: F811
     data = Capture(tap.noon_s).data()
     parent = Parent(b"h" * 16, b"s" * 16, 100, b"i" * 16, tap.noon_s, ((tap.day, b"i" * 16),))
     with pytest.raises(ChainEnded, match="from its beginning"):
@@ -415,7 +305,7 @@ def test_an_append_to_nothing_is_refused_with_its_own_error(tap):
     assert tap.link.call(api.GetDay(tap.day)).receipts == 0
 
 
-def test_damage_in_an_open_file_stops_its_appends_and_its_days_sign_off(tap):
+def test_damage_in_an_open_file_stops_its_appends_and_its_days_sign_off(tap):  # noqa: F811
     capture, tap.now_s = Capture(tap.noon_s), start_s(tap.day) + DAY_S + 10
     tap.follow(capture, [200])
     tap.file.write(b"\xff" * 16 + capture.data()[24:])
@@ -428,13 +318,13 @@ def test_damage_in_an_open_file_stops_its_appends_and_its_days_sign_off(tap):
     assert (tap.link.signed, tap.names()) == ([], ["a.pcap", "b.pcap"])
 
 
-def test_an_open_file_on_a_network_file_system_is_not_followed(tap, monkeypatch):
+def test_an_open_file_on_a_network_file_system_is_not_followed(tap, monkeypatch):  # noqa: F811
     pretend_nfs(monkeypatch, tap.folder)
     tap.follow(Capture(tap.noon_s), [200, 400])
     assert tap.link.sent == []
 
 
-def test_appends_are_evidence_and_can_be_counted_again(tap, tmp_path):
+def test_appends_are_evidence_and_can_be_counted_again(tap, tmp_path):  # noqa: F811
     capture = Capture(tap.noon_s, form="pcapng")
     tap.follow(capture, [200, 400, 600])
     tap.link.rebuild(tap.day)
@@ -447,7 +337,7 @@ def test_appends_are_evidence_and_can_be_counted_again(tap, tmp_path):
     assert cells_of(tmp_path / "folder", tap.day) == wanted
 
 
-def test_each_window_of_a_chain_is_reported_once(tap):
+def test_each_window_of_a_chain_is_reported_once(tap):  # noqa: F811
     seconds = [tap.noon_s] * 250_000
     data = forms.bulk(seconds, range(250_000))
     tap.open("a.pcap")
@@ -468,7 +358,7 @@ def test_each_window_of_a_chain_is_reported_once(tap):
 
 @pytest.mark.parametrize("seed", range(12))
 @pytest.mark.usefixtures("as_if_rotated")
-def test_any_mix_of_mishaps_counts_each_packet_once(tap, seed):
+def test_any_mix_of_mishaps_counts_each_packet_once(tap, seed):  # noqa: F811
     draw, truth = random.Random(seed), Counter()
     tap.remove_sent, tap.now_s = draw.random() < 0.6, start_s(tap.day) + DAY_S + 7200
     tap.restart()
@@ -509,7 +399,7 @@ def test_any_mix_of_mishaps_counts_each_packet_once(tap, seed):
 
 
 def test_health_shows_each_taps_lag_and_warns_of_a_live_one_that_has_stopped(start_cluster, tmp_path, day):
-    tap = Tap(tmp_path / "east", cluster := start_cluster(1), day)
+    tap = Tap(tmp_path / "east", cluster := start_cluster(1), day)  # noqa: F811
     tap.link.call(api.SetTap("east", listed=True))
     tap.link.upload("west", "a.pcap", Capture(time.time() - 3000, seed=1).data())
     tap.link.upload("west", "wrong-clock.pcap", Capture(time.time() + 10 * DAY_S).data())
@@ -527,7 +417,7 @@ def test_health_shows_each_taps_lag_and_warns_of_a_live_one_that_has_stopped(sta
     assert 1201 <= float(lags_s["east"]) <= time.time() - now_s + 1202 and lags_s.keys() == {"east", "west"}
 
 
-def test_a_tap_stays_live_over_a_rotation_but_not_once_it_sends_whole_files(tap):
+def test_a_tap_stays_live_over_a_rotation_but_not_once_it_sends_whole_files(tap):  # noqa: F811
     def is_live():
         return next(known.live for known in tap.link.call(api.ListTaps()) if known.name == name)
 
@@ -542,7 +432,7 @@ def test_a_tap_stays_live_over_a_rotation_but_not_once_it_sends_whole_files(tap)
     assert not is_live()
 
 
-def test_publish_counts_a_file_once_however_many_appends_it_came_in(tap):
+def test_publish_counts_a_file_once_however_many_appends_it_came_in(tap):  # noqa: F811
     tap.follow(Capture(tap.noon_s), [200, 400, 600])
     assert [sent[1:] for sent in tap.link.sent] == [(0, 200), (200, 400), (400, 600)]
     done = run("publish", tap.day, "--store", tap.store)
@@ -564,7 +454,7 @@ def with_another_link_type(mark):
     ids=["link type", "day"],
 )
 @pytest.mark.usefixtures("as_if_rotated")
-def test_a_damaged_mark_is_reported_and_its_file_sent_from_the_beginning(tap, damage):
+def test_a_damaged_mark_is_reported_and_its_file_sent_from_the_beginning(tap, damage):  # noqa: F811
     capture = Capture(tap.noon_s)
     tap.follow(capture, [200])
     tap.watcher.close()
@@ -583,6 +473,6 @@ def test_a_damaged_mark_is_reported_and_its_file_sent_from_the_beginning(tap, da
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="T72: each sending would cost a receipt")
-def test_the_packets_of_a_short_file_are_sent_within_seconds(tap):
+def test_the_packets_of_a_short_file_are_sent_within_seconds(tap):  # noqa: F811
     tap.follow(Capture(tap.noon_s, step_s=4), range(1, 21))
     assert [packets for *_, packets in tap.link.sent] == [*range(1, 21)]

@@ -14,8 +14,8 @@ from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
 from tests.capture import forms
 from tests.client.commands import json_lines, run, write
-from tests.client.test_live import Capture, Killed, Link, Tap
 from tests.ops.days import end
+from tests.support.client.live import Capture, Killed, Link, Tap
 
 # Everything that a watcher does which outlasts it.
 EFFECTS = {

@@ -11,43 +11,21 @@ import pytest
 
 from hypersum.client.send import watch
 from hypersum.client.send.sending import Sender, send
-from hypersum.client.send.watch import Watcher
 from hypersum.client.spool import unfinished
 from hypersum.client.spool.files import IDLE_S, RETRY_S
 from hypersum.client.upload.driver import lack_of_room
 from hypersum.errors import Busy
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
-from tests.client import test_watch
 from tests.client.commands import write
 from tests.client.fakes import fail
 from tests.client.spools import pretend_hidden_writers, pretend_nfs
-from tests.client.test_live import Capture, tap  # noqa: F401
-from tests.client.test_removal import append_after_removal
-from tests.client.test_sign_off import signs_off
-from tests.client.test_watch import MONDAY, TUESDAY
-
-
-def capture_at(day, second):
-    return Capture(start_s(day) + second, seed=second).data()
-
-
-@pytest.fixture
-def spool(tmp_path):
-    spool = test_watch.Tap(tmp_path / "spool")
-    spool.notes = []
-
-    def restart():
-        spool.watcher.close()
-        sender = Sender(spool, on_note=spool.notes.append, skips_unfit=True)
-        spool.watcher = Watcher(sender, [spool.folder], remove_sent=True, clock=lambda: spool.now_s)
-
-    spool.restart = restart
-    restart()
-    spool.add("east/a.pcap", capture_at(MONDAY, 0))
-    spool.wait()
-    yield spool
-    spool.watcher.close()
+from tests.support.client import watcher as stepped
+from tests.support.client.live import Capture, tap  # noqa: F401
+from tests.support.client.lost_files import capture_at, signs_monday_off, spool  # noqa: F401
+from tests.support.client.removal import append_after_removal
+from tests.support.client.sign_off import signs_off
+from tests.support.client.watcher import MONDAY, TUESDAY
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -76,13 +54,6 @@ def test_a_copy_of_a_sent_file_that_goes_unsent_holds_nothing(spool):
     (spool.folder / "east/a.pcap.gz").unlink()
     spool.wait(2 * IDLE_S)
     assert spool.signed == [("east", MONDAY)]
-
-
-def signs_monday_off(spool):
-    spool.add("east/z.pcap", capture_at(TUESDAY, 0))
-    spool.wait(10)
-    spool.wait(2 * IDLE_S)
-    return spool.signed == [("east", MONDAY)]
 
 
 def test_a_file_that_goes_while_its_upload_waits_is_sent_all_the_same(spool, monkeypatch):
@@ -152,7 +123,7 @@ def test_a_short_copy_does_not_stand_for_a_file_that_has_gone_unsent(spool, is_c
 
 @pytest.mark.parametrize("begun", [0, 2000])
 def test_a_sent_file_that_is_compressed_and_archived_holds_nothing(tmp_path, begun):
-    spool = test_watch.Tap(tmp_path / "east")
+    spool = stepped.Tap(tmp_path / "east")
     spool.add("a.pcap", data := capture_at(MONDAY, 0))
     spool.wait()
     spool.restart()

@@ -10,7 +10,7 @@ import pytest
 from hypersum.capture import nfs, writers
 from hypersum.client.spool import files as tapfiles
 from tests.client.commands import Traffic, write
-from tests.client.test_watch import MONDAY, Tap
+from tests.support.client.watcher import MONDAY, Tap
 
 ETAB, STATS, USERS = "var/lib/nfs/etab", "proc/net/rpc/nfsd", "sys/module/nfsd/refcnt"
 IDLE, SERVING = (f"rc 0 0 1\nfh 0 0 0 0 0\nio 0 0\nth {threads} 0 0.000\n" for threads in (0, 8))

@@ -15,10 +15,9 @@ from hypersum.client.spool import files, notes_file
 from hypersum.client.spool.files import IDLE_S
 from hypersum.client.spool.notes_file import state_folder
 from hypersum.periods import DAY_S, start_s
-from tests.client.test_live import Capture
-from tests.client.test_watch import MONDAY, TUESDAY, WEDNESDAY, Tap, pcap
-
-LOST = Capture(start_s(MONDAY) + 300, seed=1).data()
+from tests.support.client.live import Capture
+from tests.support.client.notes import LOST, damage
+from tests.support.client.watcher import MONDAY, TUESDAY, WEDNESDAY, Tap, pcap
 
 
 def tap_that_knows_monday(tmp_path, *, lacks_a_file=True):
@@ -128,10 +127,6 @@ def test_the_notes_need_no_shared_memory_and_a_second_watcher_leaves_them_alone(
     tap.wait(100)
     tap.sent.clear()
     require_held_until_the_file_is_back(tap, sends_again=False)
-
-
-def damage(path, kept_bytes):
-    path.write_bytes(path.read_bytes()[:kept_bytes].ljust(path.stat().st_size, b"\xff"))
 
 
 @pytest.mark.parametrize("kept_bytes", [0, 4096])

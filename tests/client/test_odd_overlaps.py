@@ -9,9 +9,17 @@ from hypersum.periods import day_of
 from hypersum.plan.coverage import Coverage
 from tests.capture import wire
 from tests.client.copies import with_days
-from tests.client.test_overlaps import HOUR_US, US, count_as, either_order, later, need_separate, require
-from tests.client.test_real_writers import numbered
-from tests.client.test_shared_packets import NOON_US
+from tests.support.client.links import NOON_US
+from tests.support.client.overlaps import (
+    HOUR_US,
+    US,
+    count_as,
+    either_order,
+    later,
+    need_separate,
+    numbered,
+    require,
+)
 
 UNTOLD = pytest.mark.xfail(strict=True, reason="T428: a rotation between a mirror's copies has these bytes")
 

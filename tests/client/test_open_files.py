@@ -16,7 +16,7 @@ from hypersum.client.send.pipes import Pipes
 from hypersum.client.spool import files
 from tests.client.commands import run, write
 from tests.client.spools import NotingCluster, pretend_hidden_writers, pretend_mounted
-from tests.client.test_live import Capture, tap  # noqa: F401
+from tests.support.client.live import Capture, tap  # noqa: F401
 
 
 @pytest.fixture(params=["visible", "hidden"])

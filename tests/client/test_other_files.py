@@ -10,8 +10,8 @@ from hypersum.client.send.watch import DENIED_S
 from hypersum.errors import Denied
 from tests.client.commands import run, write
 from tests.client.spools import NotingCluster
-from tests.client.test_live import Capture, Link, Tap
-from tests.client.test_watch import MONDAY, pcap
+from tests.support.client.live import Capture, Link, Tap
+from tests.support.client.watcher import MONDAY, pcap
 
 
 def test_send_goes_on_when_its_output_fails_and_then_fails_itself(tmp_path):

@@ -7,8 +7,7 @@ import pytest
 
 from tests.capture import wire
 from tests.client.copies import DAYS, with_days
-from tests.client.test_overlaps import HOUR_US, US, count_as, later, require
-from tests.client.test_real_writers import numbered
+from tests.support.client.overlaps import HOUR_US, US, count_as, later, numbered, require
 
 MIDNIGHT = 1500  # The first packet after it.
 PACKETS = later(numbered(3000, 10), 12 * HOUR_US - 10 * MIDNIGHT)

@@ -9,8 +9,8 @@ from hypersum.periods import start_s
 from tests.capture import wire
 from tests.client.commands import cells_of, run, write
 from tests.client.copies import numbers
-from tests.client.test_identity import ByBuild, way  # noqa: F401
-from tests.client.test_overlaps import slices_of
+from tests.support.client.overlaps import slices_of
+from tests.support.client.ways import ByBuild, way  # noqa: F401
 
 # ruff: noqa: F811
 

@@ -7,8 +7,8 @@ import pytest
 from hypersum.errors import Refused
 from tests.capture import wire
 from tests.client.copies import DAYS, with_days
-from tests.client.test_overlaps import REPEATED, require
-from tests.client.test_shared_packets import link
+from tests.support.client.links import link
+from tests.support.client.overlaps import REPEATED, require
 
 h604 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="H604: a hole can't be added later")
 listed = pytest.mark.parametrize("listed_taps", [(), ("east",)])

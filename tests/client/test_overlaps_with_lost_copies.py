@@ -7,9 +7,8 @@ import pytest
 from hypersum.errors import Refused
 from tests.capture import wire
 from tests.client.copies import edited, with_days
-from tests.client.test_overlaps import REPEATED, US, either_order, later, require
-from tests.client.test_real_writers import numbered
-from tests.client.test_shared_packets import NOON_US, link
+from tests.support.client.links import NOON_US, link
+from tests.support.client.overlaps import REPEATED, US, either_order, later, numbered, require
 
 PACKETS = numbered(5000, 10_000)
 

@@ -7,12 +7,8 @@ import pytest
 from hypersum.work import collating
 from tests.capture import wire
 from tests.client.copies import with_days
-from tests.client.test_overlaps import count_as, either_order, later, need_separate, require
-from tests.client.test_shared_packets import NOON_US, link, merged, snapped
-
-
-def numbered(count, step_us=100, frame_of=lambda number: number):
-    return [wire.packet(NOON_US + n * step_us, frame_of(n).to_bytes(8, "big")) for n in range(count)]
+from tests.support.client.links import link, merged, snapped
+from tests.support.client.overlaps import count_as, either_order, later, need_separate, numbered, require
 
 
 def swapped(packets, *places):

@@ -7,7 +7,7 @@ import pytest
 from hypersum.capture.census import TRUSTING_RULE
 from hypersum.errors import Refused
 from tests.client.copies import DAYS, with_days
-from tests.client.test_copy_histories import File, Tap, data_of, pytestmark  # noqa: F401
+from tests.support.client.copy_histories import File, Tap, data_of, pytestmark  # noqa: F401
 
 no_clue = pytest.mark.xfail(strict=True, reason="J305: what is left has no sample, and another beginning")
 

@@ -14,16 +14,12 @@ from hypersum.client.spool import files
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
 from tests.capture import forms
-from tests.client import test_watch
 from tests.client.commands import Traffic, wait_for, write
 from tests.client.spools import NotingCluster, pretend_mounted
-from tests.client.test_live import Capture, tap  # noqa: F401
-from tests.client.test_watch import MONDAY
-
-
-def delete_day(tap):
-    tap.link.publish(tap.day)
-    tap.link.call(api.Delete(tap.day), busy_s=30)
+from tests.support.client import watcher as stepped
+from tests.support.client.live import Capture, tap  # noqa: F401
+from tests.support.client.removal import append_after_removal, delete_day
+from tests.support.client.watcher import MONDAY
 
 
 def copy_with_times(path, data):
@@ -40,7 +36,7 @@ def copy_with_times(path, data):
 @pytest.mark.parametrize("remove_sent", [False, True])
 @pytest.mark.usefixtures("as_if_rotated")
 def test_another_capture_with_a_sent_files_inode_size_and_time_is_sent(tmp_path, remove_sent):
-    spool = test_watch.Tap(tmp_path / "east")
+    spool = stepped.Tap(tmp_path / "east")
     spool.restart(remove_sent=remove_sent)
     spool.add("next.pcap", Capture(spool.now_s, 20).data())
     os.link(spool.folder / "next.pcap", inode := tmp_path / "inode")
@@ -64,7 +60,7 @@ def test_a_file_that_is_replaced_with_its_times_kept_after_it_was_read_is_not_re
 
 
 def test_notes_without_change_times_still_save_sending(tmp_path):
-    spool = test_watch.Tap(tmp_path / "east")
+    spool = stepped.Tap(tmp_path / "east")
     spool.add("a.pcap", Traffic(MONDAY, 20).pcap())
     status, log = (spool.folder / "a.pcap").stat(), spool.watcher._log
     stamp = f"Stamp(inode={status.st_ino}, size={status.st_size}, modified_ns={status.st_mtime_ns})"
@@ -164,13 +160,6 @@ def test_a_file_in_a_folder_that_is_reached_through_proc_is_a_file(cluster, past
     assert {one.path: bool(one.stamp) for one in outcomes} == {paths[0]: True, paths[1]: False}
 
 
-def append_after_removal(path, data, noted):
-    """As `rsync --append` does, if the file was that long when it looked."""
-    with path.open("wb") as file:
-        file.seek(noted)
-        file.write(data[noted:])
-
-
 @pytest.mark.parametrize("name", ["a.pcap", "a.pcap.gz"])
 @pytest.mark.parametrize("watches", [False, True])
 @pytest.mark.usefixtures("as_if_rotated")
@@ -178,7 +167,7 @@ def test_a_file_that_a_removal_left_with_a_hole_gives_way_and_goes_only_with_its
     tmp_path, watches, name, monkeypatch
 ):
     monkeypatch.setattr(files, "READ_BYTES", 1000)
-    spool, capture = test_watch.Tap(tmp_path / "east"), Capture(10**9)
+    spool, capture = stepped.Tap(tmp_path / "east"), Capture(10**9)
     pack = bytes if name == "a.pcap" else forms.COMPRESSORS["gzip"]
 
     def names_after_sending():
@@ -210,7 +199,7 @@ def test_an_open_file_with_a_hole_and_a_file_with_other_damage_keep_their_names(
 @pytest.mark.parametrize("is_whole", [False, True])
 @pytest.mark.usefixtures("as_if_rotated")
 def test_a_file_with_a_hole_goes_with_a_compressed_whole_copy_that_is_sent_first(tmp_path, is_whole):
-    spool, capture = test_watch.Tap(tmp_path / "east"), Capture(10**9)
+    spool, capture = stepped.Tap(tmp_path / "east"), Capture(10**9)
     append_after_removal(spool.folder / "a.pcap", capture.data(300), len(capture.data(200)))
     write(spool.folder / "a.pcap.gz", forms.COMPRESSORS["gzip"](capture.data(300 if is_whole else 299)))
     spool.restart(remove_sent=True)

@@ -10,7 +10,7 @@ import pytest
 from hypersum.client.send import reopening
 from hypersum.client.spool import files
 from hypersum.periods import DAY_S
-from tests.client.test_rotations import MIDNIGHT_S, bring, covering, spool  # noqa: F401
+from tests.support.client.rotations import MIDNIGHT_S, bring, covering, spool  # noqa: F401
 
 
 def serve(spool, name, data):

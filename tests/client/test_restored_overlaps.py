@@ -13,9 +13,9 @@ from hypersum.errors import Unavailable
 from hypersum.store.index import DayIndex
 from tests.capture import wire
 from tests.client.copies import DAYS, Pieces, with_days
-from tests.client.test_overlaps import HOUR_US, INEXACT, US, frames, slices_of, stream_of
-from tests.client.test_shared_packets import NOON_US, link
-from tests.records.test_forks import join, take_in
+from tests.support.client.links import NOON_US, link
+from tests.support.client.overlaps import HOUR_US, INEXACT, US, frames, slices_of, stream_of
+from tests.support.records.forks import join, take_in
 
 
 async def fork(days, **histories):

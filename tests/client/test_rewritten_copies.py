@@ -11,11 +11,11 @@ import pytest
 from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
 from hypersum.errors import ChainEnded, Refused
 from hypersum.periods import start_s
-from tests.build.test_copies import NG, pflog
 from tests.capture import forms, wire
 from tests.client.commands import write
 from tests.client.copies import DAYS, UNTIMED_DAY, edited, numbers, with_days
-from tests.client.test_identity import way  # noqa: F401
+from tests.support.build.rewritten import NG, pflog
+from tests.support.client.ways import way  # noqa: F401
 
 pytestmark = pytest.mark.skipif(not shutil.which("editcap"), reason="needs editcap")
 

@@ -9,9 +9,17 @@ import pytest
 from hypersum.errors import ChainEnded, Refused
 from tests.capture import wire
 from tests.client.copies import with_days
-from tests.client.test_overlaps import US, count_as, either_order, later, need_separate, require
-from tests.client.test_real_writers import numbered
-from tests.client.test_shared_packets import NOON_US, link, merged
+from tests.support.client.links import NOON_US, link
+from tests.support.client.overlaps import (
+    US,
+    count_as,
+    either_order,
+    later,
+    mirrored,
+    need_separate,
+    numbered,
+    require,
+)
 
 
 def through_two_queues(every, step_us=5, count=2000):
@@ -22,10 +30,6 @@ def through_two_queues(every, step_us=5, count=2000):
     return [
         one for _, one in sorted(((one.time_us + 125 * port) // 250 * 2 - port, one) for one, port in copies)
     ]
-
-
-def mirrored(packets, copies):
-    return merged(*(later(packets, 5 * copy) for copy in range(copies)))
 
 
 @pytest.mark.parametrize("skew_us", [0, 2])

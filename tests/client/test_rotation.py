@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 from hypersum.client.send import open_files, watch
 from hypersum.periods import DAY_S, start_s
-from tests.client.test_live import Capture, tap  # noqa: F401
+from tests.support.client.live import Capture, tap  # noqa: F401
 
 
 def follow_the_last_file(tap):  # noqa: F811

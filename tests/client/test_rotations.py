@@ -10,39 +10,17 @@ import pytest
 
 from hypersum.client.spool.files import IDLE_S
 from hypersum.client.spool.rotations import Span, may_be_latest
-from hypersum.periods import DAY_S, start_s
+from hypersum.periods import DAY_S
 from hypersum.protocol import api
-from tests.capture import forms
-from tests.client import test_watch
 from tests.client.commands import write
 from tests.client.spools import pretend_nfs
-from tests.client.test_live import Capture, tap  # noqa: F401
-from tests.client.test_removal import delete_day
-from tests.client.test_watch import MONDAY, TUESDAY
+from tests.support.client import watcher as stepped
+from tests.support.client.live import Capture, tap  # noqa: F401
+from tests.support.client.removal import delete_day
+from tests.support.client.rotations import MIDNIGHT_S, bring, covering, spool  # noqa: F401
+from tests.support.client.watcher import MONDAY
 
-MIDNIGHT_S = start_s(TUESDAY)
 SIGNED = [("east", MONDAY)]
-
-
-def covering(first_s, last_s, seed=None):
-    """Return a capture of 120 packets. The times count from Monday's end."""
-    capture = Capture(0, 120, seed=seed or abs(first_s))
-    times = (MIDNIGHT_S + first_s + (last_s - first_s) * at // 119 for at in range(120))
-    return forms.pcap([(second, frame) for second, (_, frame) in zip(times, capture.packets, strict=True)])
-
-
-@pytest.fixture
-def spool(tmp_path):
-    spool = test_watch.Tap(tmp_path / "east")
-    spool.restart(remove_sent=True)
-    yield spool
-    spool.watcher.close()
-
-
-def bring(spool, name, first_s, last_s):
-    spool.now_s = max(spool.now_s, MIDNIGHT_S + last_s + 1)
-    spool.add(name, covering(first_s, last_s))
-    spool.wait()
 
 
 def test_a_file_goes_only_once_its_writer_has_begun_another(spool):
@@ -96,7 +74,7 @@ def test_a_file_that_cannot_be_sent_keeps_no_later_one(spool, monkeypatch):
     def upload(tap, name, *others, **options):
         if name == "a.pcap":
             raise OSError(5, "Input/output error")
-        return test_watch.Tap.upload(spool, tap, name, *others, **options)
+        return stepped.Tap.upload(spool, tap, name, *others, **options)
 
     monkeypatch.setattr(spool, "upload", upload)
     for number, name in enumerate("abc"):

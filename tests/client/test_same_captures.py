@@ -16,7 +16,7 @@ from hypersum.analysis.view import View
 from tests.capture import forms
 from tests.capture.counting import pairs
 from tests.client.commands import Traffic, json_lines, run, write
-from tests.client.test_identity import way  # noqa: F401
+from tests.support.client.ways import way  # noqa: F401
 
 # ruff: noqa: F811
 

@@ -12,7 +12,7 @@ from hypersum.plan import inquiry
 from hypersum.plan.overlaps import Collated
 from tests.capture.forms import bulk
 from tests.client.copies import with_days
-from tests.client.test_shared_packets import NOON_US
+from tests.support.client.links import NOON_US
 
 
 @pytest.mark.parametrize("has_stray", [False, True])

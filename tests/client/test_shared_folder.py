@@ -5,8 +5,8 @@ import pytest
 from hypersum.client.spool.files import IDLE_S
 from tests.client.commands import Traffic
 from tests.client.spools import pretend_nfs
-from tests.client.test_rotations import covering
-from tests.client.test_watch import MONDAY, TUESDAY, Tap, pcap
+from tests.support.client.rotations import covering
+from tests.support.client.watcher import MONDAY, TUESDAY, Tap, pcap
 
 
 @pytest.fixture

@@ -4,7 +4,6 @@ import random
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from functools import cache
 from itertools import pairwise
 
 import pytest
@@ -14,35 +13,17 @@ from hypersum.capture.sample import read_marks
 from hypersum.client.cluster import Cluster
 from hypersum.errors import Refused
 from hypersum.periods import start_s
-from tests.capture import forms, wire
+from tests.capture import wire
 from tests.capture.counting import outcome
 from tests.client.commands import cells_of, run, write
 from tests.client.copies import Pieces, with_days
-from tests.client.test_identity import way  # noqa: F401
 from tests.cluster.plain import reply_to
+from tests.support.client.links import ARP, KEEPALIVES, NOON_US, follow, link, merged, snapped, steadily
+from tests.support.client.ways import way  # noqa: F401
 
 # ruff: noqa: F811
 
-NOON_US = forms.NOON * 10**6
-ARP = wire.Packet(0, forms.MACS + b"\x08\x06" + bytes(28), ("unaddressed", "ethertype-0x0806"))
-KEEPALIVES = [ARP, wire.packet(0), wire.packet(0, pair=("2001:db8::1", "2001:db8::2"))]
 either_rule = pytest.mark.parametrize("rule", [COUNTING_RULE, TRUSTING_RULE], ids=["sampled", "older"])
-
-
-@cache
-def link(count=12_000, seed=0, start_us=NOON_US, span_s=120):
-    return wire.traffic(count, seed=seed, start_us=start_us + seed, step_us=span_s * 10**6 // count)
-
-
-def merged(*files):
-    return sorted(packet for packets in files for packet in packets)
-
-
-def snapped(packets, size):
-    return [
-        packet._replace(frame=packet.frame[:size], wire=packet.wire or len(packet.frame))
-        for packet in packets
-    ]
 
 
 COPIES = {
@@ -247,10 +228,6 @@ def at_random(frames, count=16_000, span_s=20):
     return [rng.choice(frames)._replace(time_us=time_us) for time_us in times]
 
 
-def steadily(frames, step_us, count=16_000):
-    return [frames[n % len(frames)]._replace(time_us=NOON_US + n * step_us) for n in range(count)]
-
-
 def with_duplicates(files, every):
     """A mirror gives some packets twice, and the second goes to the next thread."""
     return [merged(own, before[::every]) for before, own in pairwise([files[-1], *files])]
@@ -339,12 +316,6 @@ def test_a_whole_file_is_not_read_for_each_append_of_a_like_thread():
         assert days.total == 2 * len(link()) and days.searches < 10  # Each of its pieces, once.
 
     with_days(scenario)
-
-
-async def follow(days, packets, size):
-    parent = None
-    for first in range(0, len(packets), size):
-        parent = await days.send(wire.pcap(packets[first : first + size]), parent)
 
 
 def test_an_append_costs_at_most_one_reading_of_a_whole_file(monkeypatch):

@@ -19,12 +19,13 @@ from hypersum.periods import DAY_S, start_s
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
 from tests.capture import forms
-from tests.client import test_watch
 from tests.client.commands import Traffic, run, write
 from tests.client.spools import NotingCluster
-from tests.client.test_live import Capture, tap  # noqa: F401
-from tests.client.test_removal import delete_day
-from tests.client.test_watch import MONDAY, TUESDAY, pcap
+from tests.support.client import watcher as stepped
+from tests.support.client.live import Capture, tap  # noqa: F401
+from tests.support.client.removal import delete_day
+from tests.support.client.sign_off import signs_off
+from tests.support.client.watcher import MONDAY, TUESDAY, pcap
 
 
 def packets_at_sign_off(tap):
@@ -132,11 +133,6 @@ def test_a_day_is_signed_off_again_once_it_has_been_deleted_and_spooled_again(ta
         tap.wait(10, steps=10)
         assert "east" in tap.link.publish(tap.day).signed_off
         tap.link.call(api.Delete(tap.day), busy_s=30)
-
-
-def signs_off(tap):
-    tap.wait(files.IDLE_S + 200, steps=16)
-    return "east" in tap.link.call(api.GetDay(tap.day)).signed_off
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -286,7 +282,7 @@ def test_one_file_makes_up_for_only_one_of_two_that_began_together(tap, seed):
 
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_packet_that_came_before_its_day_does_not_show_that_the_tap_has_moved_on(tmp_path, restarts):
-    spool = test_watch.Tap(tmp_path / "east")
+    spool = stepped.Tap(tmp_path / "east")
     spool.now_s = start_s(TUESDAY) - 60
     spool.add("a.pcap", pcap(MONDAY))
     spool.add("stray.pcap", pcap(TUESDAY, 1))
@@ -305,7 +301,7 @@ def test_a_packet_that_came_before_its_day_does_not_show_that_the_tap_has_moved_
 def test_a_stray_packet_in_a_copy_that_grows_does_not_show_that_the_tap_has_moved_on(
     tmp_path, stray, is_copied_before_midnight
 ):
-    spool, capture = test_watch.Tap(tmp_path / "east"), Capture(start_s(TUESDAY) - 50)
+    spool, capture = stepped.Tap(tmp_path / "east"), Capture(start_s(TUESDAY) - 50)
     capture.packets[stray] = (start_s(TUESDAY) + 7200, capture.packets[stray][1])
     spool.now_s = start_s(TUESDAY) - 20
     if is_copied_before_midnight:
@@ -321,7 +317,7 @@ def test_a_stray_packet_in_a_copy_that_grows_does_not_show_that_the_tap_has_move
 
 @pytest.mark.usefixtures("as_if_rotated")
 def test_a_stray_packet_in_a_backlog_does_not_show_that_the_tap_has_moved_on(tmp_path):
-    spool, capture = test_watch.Tap(tmp_path / "east"), Capture(start_s(MONDAY))
+    spool, capture = stepped.Tap(tmp_path / "east"), Capture(start_s(MONDAY))
     capture.packets[300] = (start_s(TUESDAY), capture.packets[300][1])
     spool.add("a.pcap", capture.data())
     spool.add("stray.pcap", pcap(TUESDAY, 1))
@@ -376,7 +372,7 @@ def test_nor_does_one_that_is_alone_in_an_append(tap, restarts):
 @pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("before", [0, 200])
 def test_a_stray_packet_at_an_open_files_end_does_not_let_its_day_go(tmp_path, before, restarts):
-    spool, capture = test_watch.Tap(tmp_path / "east"), Capture(start_s(MONDAY), 300)
+    spool, capture = stepped.Tap(tmp_path / "east"), Capture(start_s(MONDAY), 300)
     capture.packets[before] = (start_s(TUESDAY) + 5, capture.packets[before][1])
     spool.now_s = start_s(TUESDAY) - 60
     spool.add("a.pcap", pcap(MONDAY))
@@ -394,7 +390,7 @@ def test_a_stray_packet_at_an_open_files_end_does_not_let_its_day_go(tmp_path, b
 
 @pytest.mark.parametrize("name", ["b.pcap", "b.pcap.part"])
 def test_a_file_that_begins_with_a_stray_packet_holds_the_day_of_the_rest(tmp_path, name):
-    spool, capture = test_watch.Tap(tmp_path / "east"), Capture(start_s(MONDAY))
+    spool, capture = stepped.Tap(tmp_path / "east"), Capture(start_s(MONDAY))
     capture.packets[0] = (start_s(TUESDAY) + 5, capture.packets[0][1])
     spool.add("a.pcap", pcap(MONDAY))
     spool.wait()
@@ -411,7 +407,7 @@ def test_a_file_that_begins_with_a_stray_packet_holds_the_day_of_the_rest(tmp_pa
 
 @pytest.mark.parametrize("name", ["bad.pcap", "b.pcap.part"])
 def test_a_time_from_before_a_files_first_packet_does_not_let_its_day_go(tmp_path, name):
-    spool = test_watch.Tap(tmp_path / "east")
+    spool = stepped.Tap(tmp_path / "east")
     spool.add("a.pcap", pcap(MONDAY))
     spool.add("c.pcap", pcap(TUESDAY))
     os.utime(write(spool.folder / name, Traffic(MONDAY).corrupt()), (start_s(MONDAY) - DAY_S,) * 2)
@@ -425,7 +421,7 @@ def test_a_time_from_before_a_files_first_packet_does_not_let_its_day_go(tmp_pat
 
 
 def test_a_sent_file_that_is_opened_again_holds_its_day(tmp_path):
-    spool = test_watch.Tap(tmp_path / "east")
+    spool = stepped.Tap(tmp_path / "east")
     spool.add("a.pcap", pcap(MONDAY))
     spool.wait()
     with (spool.folder / "a.pcap").open("ab"):
@@ -440,7 +436,7 @@ def test_a_file_that_could_not_be_read_for_a_moment_is_not_taken_for_closed(tmp_
     def fail(_):
         raise PermissionError(errno.EACCES, "Permission denied")
 
-    spool = test_watch.Tap(tmp_path / "east")
+    spool = stepped.Tap(tmp_path / "east")
     spool.add("b.pcap", pcap(TUESDAY))
     with spool.open("a.pcap", pcap(MONDAY)):
         with monkeypatch.context() as patch:
@@ -503,7 +499,7 @@ def test_a_file_that_crosses_midnight_may_come_back_in_appends_after_a_deletion(
 
 
 def test_a_busy_tap_does_not_hold_up_a_quiet_one_of_the_same_watcher(tmp_path):
-    spool = test_watch.Tap(tmp_path / "spool")
+    spool = stepped.Tap(tmp_path / "spool")
     spool.add("west/a.pcap", pcap(MONDAY))
     for number in range(1, 8):
         spool.add(f"east/{number}.pcap", pcap(TUESDAY, number))
@@ -530,7 +526,7 @@ def test_done_names_a_tap_whose_folder_has_no_captures(tmp_path, remove_sent, li
 
 @pytest.mark.parametrize("followed", [False, True])
 def test_a_file_that_keeps_ending_in_a_later_day_shows_it_though_its_clock_is_ahead(tmp_path, followed):
-    spool, capture = test_watch.Tap(tmp_path / "east"), Capture(start_s(TUESDAY) - 100)
+    spool, capture = stepped.Tap(tmp_path / "east"), Capture(start_s(TUESDAY) - 100)
     for at in range(200, 600):
         capture.packets[at] = (start_s(TUESDAY) + 3600 + at, capture.packets[at][1])
     spool.add("a.pcap", b"")
@@ -621,7 +617,7 @@ def test_one_files_growth_does_not_make_up_for_what_the_watcher_never_saw_of_ano
 
 @pytest.mark.parametrize("remove_sent", [False, True])
 def test_a_quiet_taps_day_is_signed_off_though_its_files_are_copied_again_each_minute(tmp_path, remove_sent):
-    spool = test_watch.Tap(tmp_path / "east")
+    spool = stepped.Tap(tmp_path / "east")
     spool.restart(remove_sent=remove_sent)
     for minute in range(8):
         assert minute > 5 or not spool.signed
@@ -631,7 +627,7 @@ def test_a_quiet_taps_day_is_signed_off_though_its_files_are_copied_again_each_m
 
 
 def test_a_day_waits_for_the_end_of_a_slow_copy_that_began_after_it(tmp_path):
-    spool = test_watch.Tap(tmp_path / "east")
+    spool = stepped.Tap(tmp_path / "east")
     for _ in range(2):  # The first run may have listed its files before midnight.
         for number in range(1, 9):
             spool.add(f"{number}.pcap", pcap(MONDAY, number))

@@ -16,11 +16,11 @@ from hypersum.protocol import api
 from tests.capture import forms
 from tests.client.commands import write
 from tests.client.spools import pretend_nfs
-from tests.client.test_live import Capture, tap  # noqa: F401
-from tests.client.test_lost_files import signs_monday_off, spool  # noqa: F401
-from tests.client.test_removal import delete_day
-from tests.client.test_sign_off import signs_off
-from tests.client.test_watch import MONDAY, TUESDAY
+from tests.support.client.live import Capture, tap  # noqa: F401
+from tests.support.client.lost_files import signs_monday_off, spool  # noqa: F401
+from tests.support.client.removal import delete_day
+from tests.support.client.sign_off import signs_off
+from tests.support.client.watcher import MONDAY, TUESDAY
 
 STRAYS_S = [0, 5, start_s("2000-01-01"), start_s("2100-01-01")]
 

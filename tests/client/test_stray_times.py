@@ -3,21 +3,15 @@
 import pytest
 from msgspec.structs import replace
 
-from hypersum.periods import day_of
 from hypersum.plan.coverage import Coverage
 from hypersum.plan.file_runs import MOST_RUNS
 from hypersum.plan.strays import Strays
 from tests.capture import wire
 from tests.client.copies import Pieces, with_days
-from tests.client.test_shared_packets import ARP, NOON_US, link
+from tests.support.client.links import ARP, NOON_US, link
+from tests.support.client.stray_times import DAY, HOUR_US, MIDNIGHT_US, US, at, gaps_in, gaps_of, minute
 
-US, HOUR_US = 10**6, 3600 * 10**6
-DAY, MIDNIGHT_US = day_of(NOON_US // HOUR_US), NOON_US - 12 * HOUR_US
 FILLER = ARP  # It has no time.
-
-
-def minute(number, count=600):
-    return link(count, number, NOON_US + number * 60 * US, 60)
 
 
 @pytest.mark.parametrize("fillers", [2, 30, 3000])
@@ -59,22 +53,6 @@ def test_an_append_may_follow_a_filler():
         assert days.total == 1201
 
     with_days(scenario)
-
-
-async def gaps_in(days):
-    gaps = Coverage().adding(DAY, (await days.index.ledger(DAY)).receipts).gaps
-    return [(round(gap.start_s / 3600), round(gap.end_s / 3600)) for gap in gaps.get("a", ())]
-
-
-def gaps_of(files):
-    async def scenario(days):
-        for packets in files:
-            await days.send(wire.pcap(packets))
-        found.extend(await gaps_in(days))
-
-    found = []
-    with_days(scenario)
-    return found
 
 
 def test_the_last_day_of_9999_needs_no_next_day():
@@ -164,10 +142,6 @@ def test_a_followed_files_stray_hides_no_gap(begins, stray, gaps):
     else:
         second = second[-1:]  # The append has nothing but the stray.
     with_days(scenario)
-
-
-def at(hour, count=1, span_s=1):
-    return list(link(count, abs(int(100 * hour)), MIDNIGHT_US + int(hour * HOUR_US), span_s))
 
 
 def gaps_of_appends(appends, delay_s=None):

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from hypersum.errors import Refused
 from tests.capture import wire
 from tests.client.copies import with_days
-from tests.client.test_overlaps import HOUR_US
-from tests.client.test_shared_packets import NOON_US, link
+from tests.support.client.links import NOON_US, link
+from tests.support.client.overlaps import HOUR_US
 
 
 async def send_beside_a_gone_file(days, old, strays):

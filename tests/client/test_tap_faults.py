@@ -20,7 +20,7 @@ from hypersum.deploy import local
 from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.protocol import api
 from tests.client.commands import COMMAND, cells_of, wait_for, write
-from tests.client.test_live import Capture
+from tests.support.client.live import Capture
 
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 FIRST_S = start_s("2021-03-01")

@@ -9,10 +9,17 @@ from hypersum.periods import day_of
 from tests.capture import wire
 from tests.client.commands import cells_of, run, write
 from tests.client.copies import with_days
-from tests.client.test_overlaps import HOUR_US, US, count_as, either_order, later, require
-from tests.client.test_real_writers import numbered
-from tests.client.test_rotating_writers import mirrored
-from tests.client.test_shared_packets import NOON_US, merged, snapped
+from tests.support.client.links import NOON_US, merged, snapped
+from tests.support.client.overlaps import (
+    HOUR_US,
+    US,
+    count_as,
+    either_order,
+    later,
+    mirrored,
+    numbered,
+    require,
+)
 
 
 def count_named(files, packets=None):

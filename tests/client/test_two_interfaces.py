@@ -4,9 +4,8 @@ import pytest
 
 from tests.capture import forms, wire
 from tests.client.copies import with_days
-from tests.client.test_overlaps import count_as, either_order, later, need_separate, require
-from tests.client.test_real_writers import numbered
-from tests.client.test_shared_packets import NOON_US, merged, snapped
+from tests.support.client.links import NOON_US, merged, snapped
+from tests.support.client.overlaps import count_as, either_order, later, need_separate, numbered, require
 
 
 def broadcast(packets):

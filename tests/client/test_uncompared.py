@@ -5,7 +5,7 @@ import pytest
 from hypersum.errors import Refused
 from tests.capture import wire
 from tests.client.copies import with_days
-from tests.client.test_shared_packets import link
+from tests.support.client.links import link
 
 
 def test_a_shorter_copy_of_a_file_that_has_gone_is_refused_even_if_it_is_separate():

@@ -5,9 +5,9 @@
 import pytest
 
 from tests.client.commands import write
-from tests.client.test_live import Capture, tap  # noqa: F401
-from tests.client.test_rotations import bring, spool  # noqa: F401
-from tests.client.test_unseen_files import FILE_S, end_the_day, file_at
+from tests.support.client.live import Capture, tap  # noqa: F401
+from tests.support.client.rotations import bring, spool  # noqa: F401
+from tests.support.client.unseen_files import FILE_S, end_the_day, file_at
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="J303: no closed file was seen to grow")

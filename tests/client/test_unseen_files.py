@@ -4,14 +4,13 @@
 
 import pytest
 
-from hypersum.periods import DAY_S, start_s
+from hypersum.periods import start_s
 from hypersum.protocol import api
 from tests.client.commands import run, write
 from tests.client.spools import pretend_nfs
-from tests.client.test_live import Capture, tap  # noqa: F401
-from tests.client.test_sign_off import signs_off
+from tests.support.client.live import Capture, tap  # noqa: F401
+from tests.support.client.unseen_files import FILE_S, end_the_day, file_at
 
-FILE_S = DAY_S // 6
 # The number and the time in the names of a day's six files, and the places of those that can't be seen.
 RUNS = {
     "a number is missing": ("1:00 2:04 3:08 4:12 5:16 6:20", [2]),
@@ -22,18 +21,6 @@ RUNS = {
     "the old run rotates after the new one's start": ("1:00 2:01 3:02 1:03 4:04 2:05", [2]),
     "the copier stops early": ("1:00 2:04 3:08 4:12 5:16 6:20", [5]),
 }
-
-
-def file_at(tap, place, size=240):
-    return Capture(start_s(tap.day) + place * FILE_S, size, seed=place, step_s=FILE_S / size)
-
-
-def end_the_day(tap):
-    tap.now_s = start_s(tap.day) + DAY_S + 100
-    write(tap.folder / "next-day.pcap", Capture(start_s(tap.day) + DAY_S).data())
-    assert signs_off(tap), tap.notes
-    tap.link.publish(tap.day)
-    return tap.link.manifest(tap.day).gaps.get("east", ())
 
 
 def covers(gaps, place):

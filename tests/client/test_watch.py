@@ -1,81 +1,24 @@
 """The watcher's decisions, a step at a time, on a clock that the test turns."""
 
 import gzip
-import os
 import threading
 
 import pytest
 
 from hypersum.capture import writers
 from hypersum.client.send import watch
-from hypersum.client.send.sending import Sender
 from hypersum.client.spool import files
 from hypersum.client.spool.files import Stamp
 from hypersum.errors import HypersumError
 from hypersum.periods import start_s
-from hypersum.plan.receipt import Ack
 from hypersum.protocol.config import ClientConfig
 from tests.capture import forms
 from tests.client.commands import Traffic, write
-from tests.client.spools import NotingCluster, forbid, pretend_nfs
-
-MONDAY, TUESDAY, WEDNESDAY = "2027-01-04", "2027-01-05", "2027-01-06"
-
-
-class Tap(NotingCluster):
-    """A folder, its watcher, and the cluster that it sends to."""
-
-    def __init__(self, folder):
-        super().__init__()
-        self.folder, self.now_s, self.errors = folder, start_s(TUESDAY) + 10, []
-        self.watcher, self.notes = None, []
-        folder.mkdir()
-        self.restart()
-
-    def restart(self, tap=None, **options):
-        if self.watcher:
-            self.watcher.close()
-        sender = Sender(
-            self,
-            tap,
-            on_file=lambda result: isinstance(result, Ack) or self.errors.append(result),
-            on_note=self.notes.append,
-        )
-        self.watcher = watch.Watcher(sender, [self.folder], clock=lambda: self.now_s, **options)
-
-    def wait(self, seconds=5):
-        for _ in range(5):
-            self.watcher.step()
-            self.now_s += seconds / 5
-        self.watcher.step()
-
-    def add(self, name, data):
-        os.utime(write(self.folder / name, data), (self.now_s, self.now_s))
-        self.now_s += 0.01
-
-    def open(self, name, data):
-        self.add(name, data)
-        return (self.folder / name).open("ab", buffering=0)
-
-    def names(self):
-        return sorted(path.name for path in self.folder.iterdir())
+from tests.client.spools import forbid, pretend_nfs
+from tests.support.client.watcher import MONDAY, TUESDAY, WEDNESDAY, at_dawn, pcap, tap  # noqa: F401
 
 
-@pytest.fixture
-def tap(tmp_path):
-    return Tap(tmp_path / "east")
-
-
-def pcap(day, size=20):
-    return Traffic(day, size).pcap()
-
-
-def at_dawn(day):
-    """Return a file that comes before those of `pcap`, so that they can be one writer's."""
-    return forms.pcap([(second - 6 * 3600, frame) for second, frame in Traffic(day, 20).packets])
-
-
-def test_an_open_file_is_not_removed_until_it_is_closed(tap):
+def test_an_open_file_is_not_removed_until_it_is_closed(tap):  # noqa: F811
     tap.restart(remove_sent=True)
     with tap.open("a.pcap", pcap(TUESDAY)):
         tap.add("newer.pcap", pcap(WEDNESDAY, 5))
@@ -85,7 +28,7 @@ def test_an_open_file_is_not_removed_until_it_is_closed(tap):
     assert (tap.sent[2:], tap.names()) == ([("a.pcap", 20)], ["newer.pcap"])
 
 
-def test_a_quiet_taps_open_file_is_sent_but_neither_removed_nor_signed_off(tap):
+def test_a_quiet_taps_open_file_is_sent_but_neither_removed_nor_signed_off(tap):  # noqa: F811
     tap.restart(remove_sent=True)
     traffic = Traffic(MONDAY, 20)
     with tap.open("a.pcap", traffic.pcap(8)) as file:
@@ -96,7 +39,7 @@ def test_a_quiet_taps_open_file_is_sent_but_neither_removed_nor_signed_off(tap):
     assert (tap.sent[1:], tap.names()) == ([("a.pcap", 20)], ["a.pcap"])
 
 
-def test_nothing_is_removed_or_signed_off_during_hours_of_outage(tap):
+def test_nothing_is_removed_or_signed_off_during_hours_of_outage(tap):  # noqa: F811
     tap.restart(remove_sent=True)
     tap.up = False
     tap.add("a.pcap", pcap(MONDAY))
@@ -108,7 +51,7 @@ def test_nothing_is_removed_or_signed_off_during_hours_of_outage(tap):
     assert (tap.names(), tap.signed) == (["b.pcap"], [("east", MONDAY)])
 
 
-def test_a_restart_sends_only_what_changed_and_still_signs_off(tap):
+def test_a_restart_sends_only_what_changed_and_still_signs_off(tap):  # noqa: F811
     tap.add("a.pcap", at_dawn(MONDAY))
     tap.add("reused.pcap", pcap(MONDAY, 5))
     tap.wait()
@@ -123,7 +66,7 @@ def test_a_restart_sends_only_what_changed_and_still_signs_off(tap):
     assert len(tap.sent) == 3
 
 
-def test_a_day_is_signed_off_as_soon_as_the_open_file_starts_in_the_next(tap):
+def test_a_day_is_signed_off_as_soon_as_the_open_file_starts_in_the_next(tap):  # noqa: F811
     tap.add("a.pcap", pcap(MONDAY))
     with tap.open("b.pcap", b"") as file:
         tap.wait()
@@ -133,7 +76,7 @@ def test_a_day_is_signed_off_as_soon_as_the_open_file_starts_in_the_next(tap):
         assert tap.signed == [("east", MONDAY)]
 
 
-def test_a_day_is_not_signed_off_before_it_ends_nor_on_a_wrong_clocks_word(tap):
+def test_a_day_is_not_signed_off_before_it_ends_nor_on_a_wrong_clocks_word(tap):  # noqa: F811
     tap.add("a.pcap", pcap(TUESDAY))
     tap.add("stray.pcap", pcap("2040-01-01"))
     tap.wait(3600)
@@ -144,7 +87,7 @@ def test_a_day_is_not_signed_off_before_it_ends_nor_on_a_wrong_clocks_word(tap):
     assert tap.signed == [("east", TUESDAY)]
 
 
-def test_a_refused_file_is_kept_and_holds_back_only_its_own_days(tap):
+def test_a_refused_file_is_kept_and_holds_back_only_its_own_days(tap):  # noqa: F811
     tap.restart(remove_sent=True)
     tap.now_s = start_s(TUESDAY) - 100
     tap.add("bad.pcap", Traffic(MONDAY).corrupt())
@@ -155,7 +98,7 @@ def test_a_refused_file_is_kept_and_holds_back_only_its_own_days(tap):
     assert "bad.pcap" in tap.names() and (len(tap.errors), tap.signed) == (1, [("east", TUESDAY)])
 
 
-def test_only_the_compressed_file_is_sent(tap):
+def test_only_the_compressed_file_is_sent(tap):  # noqa: F811
     tap.add("a.pcap", pcap(TUESDAY))
     with tap.open("a.pcap.gz", b"") as file:
         tap.wait(60)
@@ -165,7 +108,7 @@ def test_only_the_compressed_file_is_sent(tap):
     assert tap.sent == [("a.pcap.gz", 20)]
 
 
-def test_another_users_files_are_sent_by_rotation_but_never_removed(tap, monkeypatch):
+def test_another_users_files_are_sent_by_rotation_but_never_removed(tap, monkeypatch):  # noqa: F811
     monkeypatch.setattr(writers, "is_local", lambda _: False)
     tap.restart(remove_sent=True)
     tap.add("a.pcap", at_dawn(TUESDAY))
@@ -189,7 +132,7 @@ def test_a_name_reused_at_the_moment_of_removal_loses_nothing(tmp_path, monkeypa
     assert [kept.read_bytes() for kept in path.parent.glob("*.pcap")] == [b"new packets"]
 
 
-def test_a_watcher_that_cannot_keep_notes_still_works(tap, tmp_path, monkeypatch):
+def test_a_watcher_that_cannot_keep_notes_still_works(tap, tmp_path, monkeypatch):  # noqa: F811
     monkeypatch.setenv("XDG_STATE_HOME", str(write(tmp_path / "not a folder", b"")))
     tap.restart(remove_sent=True)
     tap.add("a.pcap", pcap(MONDAY))
@@ -198,7 +141,7 @@ def test_a_watcher_that_cannot_keep_notes_still_works(tap, tmp_path, monkeypatch
     assert (tap.names(), tap.signed) == (["b.pcap"], [("east", MONDAY)])
 
 
-def test_a_folder_that_goes_missing_is_waited_for(tap):
+def test_a_folder_that_goes_missing_is_waited_for(tap):  # noqa: F811
     tap.folder.rmdir()
     tap.wait()
     tap.add("a.pcap", pcap(TUESDAY))
@@ -210,7 +153,7 @@ def test_a_folder_that_goes_missing_is_waited_for(tap):
     "temporary", [".b.pcap.Qx81Lm", "b.pcap.part", ".~tmp~/b.pcap", ".syncthing.b.pcap.tmp"]
 )
 @pytest.mark.parametrize("copied", [0, 500])
-def test_a_day_waits_for_a_file_that_is_being_copied(tap, temporary, copied):
+def test_a_day_waits_for_a_file_that_is_being_copied(tap, temporary, copied):  # noqa: F811
     tap.add("a.pcap", at_dawn(MONDAY))
     tap.add("c.pcap", pcap(TUESDAY))
     with tap.open(temporary, pcap(MONDAY, 30)[:copied]) as file:
@@ -223,7 +166,7 @@ def test_a_day_waits_for_a_file_that_is_being_copied(tap, temporary, copied):
     assert (tap.sent[2:], tap.signed) == ([("b.pcap", 30)], [("east", MONDAY)])
 
 
-def test_other_hidden_files_and_later_days_copies_hold_nothing_back(tap):
+def test_other_hidden_files_and_later_days_copies_hold_nothing_back(tap):  # noqa: F811
     tap.add("a.pcap", pcap(MONDAY))
     tap.add("b.pcap", pcap(TUESDAY))
     tap.add("a.pcap~", pcap(MONDAY))
@@ -233,7 +176,7 @@ def test_other_hidden_files_and_later_days_copies_hold_nothing_back(tap):
     assert tap.signed == [("east", MONDAY)]
 
 
-def test_an_unreadable_folder_stops_no_file_and_only_delays_the_sign_off(tap, monkeypatch):
+def test_an_unreadable_folder_stops_no_file_and_only_delays_the_sign_off(tap, monkeypatch):  # noqa: F811
     tap.add("private/hidden.pcap", pcap(MONDAY, 7))
     with monkeypatch.context() as patch:
         forbid(patch, tap.folder / "private")
@@ -248,7 +191,7 @@ def test_an_unreadable_folder_stops_no_file_and_only_delays_the_sign_off(tap, mo
 @pytest.mark.parametrize("remove_sent", [False, True])
 @pytest.mark.parametrize("outage_s", [0, 3600])
 @pytest.mark.usefixtures("as_if_rotated")
-def test_a_compressor_that_keeps_its_input_costs_one_upload(tap, remove_sent, outage_s):
+def test_a_compressor_that_keeps_its_input_costs_one_upload(tap, remove_sent, outage_s):  # noqa: F811
     tap.restart(remove_sent=remove_sent)
     tap.up = False
     tap.add("a.pcap", pcap(MONDAY))
@@ -266,7 +209,7 @@ def test_a_compressor_that_keeps_its_input_costs_one_upload(tap, remove_sent, ou
     "other", [Traffic(MONDAY, 20).pcap(8), Traffic(MONDAY, 20, seed=1).pcap()], ids=["start", "other"]
 )
 @pytest.mark.usefixtures("as_if_rotated")
-def test_a_file_is_sent_if_its_compressed_namesake_differs(tap, other):
+def test_a_file_is_sent_if_its_compressed_namesake_differs(tap, other):  # noqa: F811
     tap.restart(remove_sent=True)
     tap.add("a.pcap", pcap(MONDAY))
     tap.add("a.pcap.gz", gzip.compress(other))
@@ -274,7 +217,7 @@ def test_a_file_is_sent_if_its_compressed_namesake_differs(tap, other):
     assert (tap.sent[1:], tap.names()) == ([("a.pcap", 20)], [])
 
 
-def test_a_day_is_signed_off_on_nfs_where_every_lease_is_refused(tap, monkeypatch):
+def test_a_day_is_signed_off_on_nfs_where_every_lease_is_refused(tap, monkeypatch):  # noqa: F811
     pretend_nfs(monkeypatch, tap.folder)
     tap.add("a.pcap", pcap(MONDAY))
     tap.add("a.pcap1", pcap(TUESDAY))
@@ -283,7 +226,7 @@ def test_a_day_is_signed_off_on_nfs_where_every_lease_is_refused(tap, monkeypatc
 
 
 @pytest.mark.parametrize("goes", [False, True])
-def test_appends_go_on_while_a_closed_file_is_being_sent(tap, goes):
+def test_appends_go_on_while_a_closed_file_is_being_sent(tap, goes):  # noqa: F811
     appended, upload = threading.Event(), tap.upload
 
     def over_a_slow_link(own, name, body, **options):

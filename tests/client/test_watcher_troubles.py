@@ -21,8 +21,8 @@ from hypersum.client.spool import notes as sent_log
 from hypersum.errors import Denied, HypersumError, OtherTap
 from hypersum.periods import DAY_S, start_s
 from tests.client.commands import COMMAND, wait_for, write
-from tests.client.test_live import Capture
-from tests.client.test_watch import MONDAY, TUESDAY, WEDNESDAY, Tap, at_dawn, pcap, tap  # noqa: F401
+from tests.support.client.live import Capture
+from tests.support.client.watcher import MONDAY, TUESDAY, WEDNESDAY, Tap, at_dawn, pcap, tap  # noqa: F401
 
 
 def fail_with(error):

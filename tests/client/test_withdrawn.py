@@ -5,8 +5,8 @@
 from hypersum.periods import DAY_S
 from hypersum.protocol import api
 from tests.client.commands import write
-from tests.client.test_live import Capture, tap  # noqa: F401
-from tests.client.test_sign_off import signs_off
+from tests.support.client.live import Capture, tap  # noqa: F401
+from tests.support.client.sign_off import signs_off
 
 
 def test_a_file_that_is_only_touched_leaves_a_withdrawal_and_the_watcher_says_why(tap):

@@ -7,39 +7,14 @@ import signal
 import pytest
 from selenium.webdriver.support.wait import WebDriverWait
 
-from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
-from hypersum.periods import start_s
 from hypersum.protocol import api
-from tests.analysis.stores import pcap
 from tests.client.commands import wait_for as eventually
 from tests.console.browsing import click, console, enter, link, open_link, sign_in, texts, wait_for
-
-MONDAY, TUESDAY = "2020-02-03", "2020-02-04"
-
-
-@pytest.fixture
-def cluster(start_cluster):
-    return start_cluster(1)
+from tests.support.console.running import MONDAY, TUESDAY, admin, cluster, running, send  # noqa: F401
 
 
-@pytest.fixture
-def admin(cluster):
-    with Cluster(cluster.client_file) as admin:
-        yield admin
-
-
-@pytest.fixture
-def running(cluster):
-    with console(cluster.client_file) as running:
-        yield running
-
-
-def send(admin, day, packets, tap="east"):
-    admin.upload(tap, f"{packets}.pcap", pcap([(start_s(day) + packets, "10.0.0.1", "10.0.0.2", packets)]))
-
-
-def test_filling_recovers_from_an_empty_cluster_and_moves_on_to_a_new_day(browser, admin, running):
+def test_filling_recovers_from_an_empty_cluster_and_moves_on_to_a_new_day(browser, admin, running):  # noqa: F811
     sign_in(browser, running, "view=filling")
     wait_for(browser, ".empty", "no days yet")
     send(admin, MONDAY, 3)
@@ -49,10 +24,10 @@ def test_filling_recovers_from_an_empty_cluster_and_moves_on_to_a_new_day(browse
     assert texts(browser, "header option:checked") == [f"{TUESDAY} (filling)"]
 
 
-def test_filling_recovers_when_a_stopped_cluster_starts(browser, cluster, admin):
+def test_filling_recovers_when_a_stopped_cluster_starts(browser, cluster, admin):  # noqa: F811
     send(admin, MONDAY, 3)
     local.down(cluster.directory)
-    with console(cluster.client_file) as running:
+    with console(cluster.client_file) as running:  # noqa: F811
         sign_in(browser, running, "view=filling")
         eventually(lambda: "check that the cluster is up" in "".join(texts(browser, ".outage")), "a notice")
         local.up(cluster.directory)
@@ -61,7 +36,7 @@ def test_filling_recovers_when_a_stopped_cluster_starts(browser, cluster, admin)
 
 
 @pytest.mark.parametrize(("view", "how"), [("hunt", "stopped"), ("filling", "paused")])
-def test_an_open_page_says_when_its_figures_are_no_longer_live(browser, cluster, admin, running, view, how):
+def test_an_open_page_says_when_its_figures_are_no_longer_live(browser, cluster, admin, running, view, how):  # noqa: F811
     send(admin, MONDAY, 3)
     admin.publish(MONDAY)
     sign_in(browser, running, f"view={view}")
@@ -75,7 +50,7 @@ def test_an_open_page_says_when_its_figures_are_no_longer_live(browser, cluster,
     wait_for(browser, ".content:not(.stale) .figures dd", "3")
 
 
-def test_a_day_that_cannot_be_reached_is_not_said_to_have_no_data(browser, cluster, admin, running):
+def test_a_day_that_cannot_be_reached_is_not_said_to_have_no_data(browser, cluster, admin, running):  # noqa: F811
     send(admin, MONDAY, 3)
     admin.publish(MONDAY)
     sign_in(browser, running)
@@ -91,7 +66,7 @@ def test_a_day_that_cannot_be_reached_is_not_said_to_have_no_data(browser, clust
     assert texts(browser, "header option") == [MONDAY]
 
 
-def test_the_picker_the_badge_and_so_far_follow_the_store(browser, admin, running):
+def test_the_picker_the_badge_and_so_far_follow_the_store(browser, admin, running):  # noqa: F811
     sign_in(browser, running, f"day={MONDAY}")
     wait_for(browser, "header option:checked", f"{MONDAY} (no data)")
     send(admin, MONDAY, 3)
@@ -114,7 +89,7 @@ def test_the_picker_the_badge_and_so_far_follow_the_store(browser, admin, runnin
     wait_for(browser, ".figures", "Packets12")
 
 
-def test_a_published_day_keeps_the_sign_offs_of_its_own_time(browser, admin, running):
+def test_a_published_day_keeps_the_sign_offs_of_its_own_time(browser, admin, running):  # noqa: F811
     for tap in ("east", "quiet", "dead"):
         admin.call(api.SetTap(tap, listed=True))
     send(admin, MONDAY, 3)
@@ -129,7 +104,7 @@ def test_a_published_day_keeps_the_sign_offs_of_its_own_time(browser, admin, run
     assert states == {"dead": "no sign-off", "east": "signed off", "quiet": "signed off"}
 
 
-def test_the_sign_in_form_gives_the_true_reason(browser, cluster, admin, running):
+def test_the_sign_in_form_gives_the_true_reason(browser, cluster, admin, running):  # noqa: F811
     send(admin, MONDAY, 3)
     admin.publish(MONDAY)
     admin.call(api.CreateToken("reader", secret := secrets.token_hex(16), "read"))

@@ -12,7 +12,7 @@ from hypersum.protocol import api
 from tests.analysis.stores import pcap
 from tests.client.commands import wait_for as eventually
 from tests.console.browsing import click, console, link, open_link, sign_in, texts, wait_for
-from tests.console.test_following import MONDAY, TUESDAY, admin, cluster, running, send  # noqa: F401
+from tests.support.console.running import MONDAY, TUESDAY, admin, cluster, running, send  # noqa: F401
 
 # ruff: noqa: F811
 

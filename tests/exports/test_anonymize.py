@@ -8,7 +8,7 @@ from hypersum.analysis.export import anonymize
 from hypersum.analysis.export.files import export
 from hypersum.errors import HypersumError
 from tests.exports.samples import in_order, random_cells, spell, view_of
-from tests.exports.test_formats import read_csv, read_grb
+from tests.support.exports.readers import read_csv, read_grb
 
 KEY = bytes(range(7, 39))
 

@@ -19,10 +19,9 @@ from hypersum.analysis.export.files import export
 from hypersum.analysis.export.grb import write_grb
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
-from tests.exports.samples import DAY, in_order, random_cells, view_of
+from tests.exports.samples import DAY, in_order, view_of
 from tests.exports.samples import hypersum as run
-
-HOURS = {0: random_cells(1, 300), 7: random_cells(2, 300)}
+from tests.support.exports.sample_day import HOURS, IPV4
 
 
 def challenge_tar(path, windows):
@@ -124,9 +123,6 @@ def test_build_names_the_form_of_a_matrix(tmp_path):
     done = run("build", *forms, "--out", "store", "--tap", "a", cwd=tmp_path, text=True)
     assert done.returncode == 1
     assert [form for form in forms.values() if f"it is a {form}" not in done.stderr] == []
-
-
-IPV4 = {"src": ["0.0.0.0/0"]}
 
 
 @pytest.mark.parametrize("kind", ["mtx", "grb"])

@@ -6,7 +6,6 @@ import ipaddress
 import random
 
 import duckdb
-import graphblas
 import numpy as np
 import pandas
 import pyarrow.parquet
@@ -21,6 +20,7 @@ from hypersum.errors import HypersumError, Unavailable
 from hypersum.matrix.keys import Section
 from hypersum.native import _loops
 from tests.exports.samples import in_order, random_cells, spell, view_of
+from tests.support.exports.readers import numeric, read_csv, read_grb
 
 CELLS = random_cells(1, 3000)
 IPV4 = {ends: n for ends, n in CELLS.items() if "." in ends[0] and ":" not in ends[0]}
@@ -40,29 +40,10 @@ def view():
     return view_of({3: CELLS})
 
 
-def read_csv(path):
-    header, *rows = csv.reader(io.StringIO(path.read_text()))
-    assert header == ["src", "dst", "packets"]
-    return [(src, dst, int(packets)) for src, dst, packets in rows]
-
-
 def read_mtx(path):
     matrix = scipy.io.mmread(path, spmatrix=False)
     assert matrix.shape == (2**32, 2**32)
     return numeric(matrix.row, matrix.col, matrix.data)
-
-
-def read_grb(path):
-    matrix = graphblas.Matrix.ss.deserialize(path.read_bytes())
-    assert (matrix.shape, matrix.dtype) == ((2**32, 2**32), graphblas.dtypes.UINT64)
-    triples = numeric(*matrix.to_coo())
-    assert matrix.reduce_rowwise().reduce(allow_empty=False).new() == sum(n for _, _, n in triples)
-    return triples
-
-
-def numeric(*columns):
-    triples = zip(*(column.tolist() for column in columns), strict=True)
-    return [(spell(src.to_bytes(4)), spell(dst.to_bytes(4)), n) for src, dst, n in triples]
 
 
 def test_csv_is_every_cell_in_order(view, tmp_path):

@@ -7,7 +7,7 @@ import pytest
 import hypersum
 from tests.analysis.silences import silent_links  # noqa: F401
 from tests.analysis.stores import publish
-from tests.analysis.test_commands import run
+from tests.support.analysis.commands import run
 
 DAY = "2026-03-02"
 pytestmark = pytest.mark.usefixtures("silent_links")

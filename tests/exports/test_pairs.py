@@ -11,7 +11,7 @@ from hypersum.analysis.export.files import export
 from hypersum.analysis.export.grb import write_grb
 from hypersum.store import durable
 from tests.exports.samples import view_of
-from tests.exports.test_foreign import HOURS, IPV4
+from tests.support.exports.sample_day import HOURS, IPV4
 
 
 def total(path):

@@ -18,7 +18,7 @@ from hypersum.server import jobs
 from hypersum.store.blob_names import SCRATCH, owner_of
 from hypersum.store.blobs import Blobs
 from tests.client.commands import COMMAND, Traffic, run, wait_for, write
-from tests.kept.test_jobs import node_with
+from tests.support.kept.jobs import node_with
 
 DAY = "2027-01-04"
 

@@ -12,7 +12,7 @@ from hypersum.analysis.teams import Fetch, Forget
 from hypersum.plan import records
 from hypersum.plan.stored import Ref
 from hypersum.server import jobs, waiting_room
-from tests.kept.test_jobs import node_with
+from tests.support.kept.jobs import node_with
 
 
 def query(token, number=0):

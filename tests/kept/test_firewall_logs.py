@@ -7,8 +7,8 @@ import pytest
 from hypersum.build import build
 from hypersum.periods import start_s
 from tests.analysis.stores import frame
-from tests.analysis.test_commands import run
 from tests.kept.traffic import DAY
+from tests.support.analysis.commands import run
 
 
 def logged(order):

@@ -5,9 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from tests.analysis.test_commands import run
 from tests.kept.conftest import fill
 from tests.kept.traffic import DAY
+from tests.support.analysis.commands import run
 
 
 @pytest.mark.slow

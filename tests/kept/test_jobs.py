@@ -31,15 +31,7 @@ from hypersum.store.blob_names import SCRATCH
 from hypersum.store.blobs import Blobs
 from tests.kept.conftest import FILES
 from tests.kept.traffic import pcap
-
-QUERY = "0123456789abcdef"
-
-
-def node_with(run_job, **storage):
-    storage = SimpleNamespace(
-        precedence=precedence.Precedence(), follower=SimpleNamespace(heartbeat=None), **storage
-    )
-    return SimpleNamespace(run_job=run_job, storage=storage, me=SimpleNamespace(id="a", cores=1))
+from tests.support.kept.jobs import QUERY, node_with
 
 
 def test_a_job_stands_still_during_a_round_and_ends_with_its_reader(monkeypatch):

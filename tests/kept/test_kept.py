@@ -38,12 +38,12 @@ from hypersum.protocol import api
 from hypersum.protocol.uploads import unwrap
 from tests.analysis import oracle
 from tests.analysis.silences import silent_links  # noqa: F401
-from tests.analysis.test_commands import read, run
-from tests.capture.test_evidence import needs_tshark, tshark
 from tests.client.commands import wait_for
 from tests.kept.conftest import FILES, fill, write
 from tests.kept.stale import plan_in_this_process
 from tests.kept.traffic import DAY, HEADER, NEXT_DAY, RARE, grouped, keyed, pcap
+from tests.support.analysis.commands import read, run
+from tests.support.capture.tshark import needs_tshark, tshark
 
 EVERY = [each for own in FILES.values() for each in own]
 TODAY = [each for each in EVERY if each.hour.startswith(DAY)]

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from hypersum.analysis.receipts import Receipts
 from hypersum.analysis.store import open_source
-from hypersum.build import build
 from hypersum.capture.writers import Past
 from hypersum.client.spool.appends import Chain
 from hypersum.errors import NotFound
@@ -15,8 +14,9 @@ from hypersum.periods import start_s
 from hypersum.plan.receipt import VOID
 from hypersum.plan.stored import pack
 from tests.analysis.stores import frame
-from tests.analysis.test_commands import read
 from tests.kept.traffic import DAY, HEADER, NEXT_DAY, Packet, merged, pcap
+from tests.support.analysis.commands import read
+from tests.support.kept.built import built
 
 SIZE = 150
 
@@ -29,14 +29,6 @@ def packets(links, start_s_of_day, count=100, step_s=1e-6):
         Packet("east", time_us, *own, "253", None, None, 60, frame(*own))
         for time_us, own in zip(times_us, ends, strict=True)
     ]
-
-
-def built(folder, files):
-    (folder / "east").mkdir(exist_ok=True)
-    for name, own in files.items():
-        (folder / "east" / name).write_bytes(pcap(own))
-    build([folder / "east"], folder / "store", jobs=1)
-    return folder / "store"
 
 
 def links(store, selection=DAY):

@@ -12,9 +12,9 @@ from hypersum.analysis.kept.tap import OfTaps, _Sums
 from hypersum.analysis.kept.windows import parse_sizes
 from hypersum.build import build
 from hypersum.errors import HypersumError, NotFound
-from tests.analysis.test_commands import run
 from tests.kept.conftest import FILES, write
 from tests.kept.traffic import DAY, NEXT_DAY
+from tests.support.analysis.commands import run
 
 
 def test_a_part_of_the_packets_never_replaces_an_earlier_result(tmp_path):

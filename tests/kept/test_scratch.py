@@ -9,9 +9,9 @@ import pytest
 from hypersum.analysis.kept import drill, jobs, packets, resuming, windows
 from hypersum.analysis.sites import Here
 from hypersum.errors import NotFound, Unavailable
-from tests.analysis.test_commands import run
 from tests.kept.conftest import fill
 from tests.kept.traffic import DAY
+from tests.support.analysis.commands import run
 
 LINES = [
     f"drill {DAY} --by src,dst,sport,minute --json",

@@ -15,10 +15,10 @@ from hypersum.analysis.kept.keys import PacketKeys
 from hypersum.analysis.store import open_source
 from hypersum.errors import HypersumError
 from hypersum.periods import start_s
-from tests.analysis.test_commands import read
 from tests.kept import traffic
-from tests.kept.test_order import built
 from tests.kept.traffic import DAY
+from tests.support.analysis.commands import read
+from tests.support.kept.built import built
 
 SITE = SimpleNamespace(pause=lambda: None)
 Timed = namedtuple("Timed", "time_us number")

@@ -3,8 +3,8 @@
 from hypersum.build import build
 from tests.capture import wire
 from tests.client.commands import run
-from tests.measures.test_folders import rows_of
 from tests.measures.traffic import START_S, by_service, traffic, write
+from tests.support.measures.questions import rows_of
 
 
 def test_a_pipe_keeps_its_bytes_while_the_day_waits_for_a_file(tmp_path):

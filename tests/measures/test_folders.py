@@ -1,7 +1,6 @@
 """Bytes and services in a folder, through each reader, against plain Python and tshark."""
 
 import csv
-import json
 import shutil
 import subprocess
 import tracemalloc
@@ -24,10 +23,9 @@ from hypersum.plan.bands import Shape
 from tests.capture import wire
 from tests.client.commands import run
 from tests.measures.traffic import DAY, START_S, by_service, keyed, one, sums, traffic, write
+from tests.support.measures.questions import HOST, PACKETS, ask, rows_of
 
-PACKETS = traffic(1500)
 SMALL = Shape(tile_cells=61)  # So tiles end between a link's services, and between packets and their bytes.
-HOST = "10.0.1.4"
 
 
 @pytest.fixture(scope="module")
@@ -36,14 +34,6 @@ def store(tmp_path_factory):
     for count in 400, 1500:  # The second has the first as its beginning.
         build([write(folder / f"tap/{count}.pcap", PACKETS[:count])], folder / "s", jobs=1, shape=SMALL)
     return folder / "s"
-
-
-def ask(store, *words):
-    return json.loads(run(*words, "--store", store, "--json").out)
-
-
-def rows_of(store):
-    return keyed(hypersum.open(store).day(DAY).drill("src,dst,service"), "src", "dst", "service")
 
 
 def test_every_link_and_service_has_its_packets_and_bytes(store, tmp_path):

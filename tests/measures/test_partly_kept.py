@@ -6,8 +6,8 @@ from msgspec.structs import replace
 import hypersum
 from hypersum.build import build
 from hypersum.errors import HypersumError, NotFound
-from tests.analysis.test_commands import run
 from tests.measures.traffic import DAY, START_S, keyed, sums, traffic, write
+from tests.support.analysis.commands import run
 
 
 def test_a_late_file_does_not_end_the_drills_of_a_day_without_its_other_captures(tmp_path):

@@ -14,10 +14,10 @@ from hypersum.deploy import local
 from hypersum.errors import NotFound, Unavailable
 from tests.client.commands import run
 from tests.console.browsing import chromium, console, enter, sign_in, texts, wait_for
-from tests.measures.test_folders import HOST, PACKETS, ask, rows_of
 from tests.measures.traffic import DAY, START_S, by_service, keyed, sums, traffic, write
 from tests.releases import stores
 from tests.releases.archives import unpack
+from tests.support.measures.questions import HOST, PACKETS, ask, rows_of
 
 
 @pytest.fixture(scope="module")

@@ -1,18 +1,14 @@
 """Who may ask what, on every route that a node has."""
 
 import asyncio
-import contextlib
-import http.client
 import re
 import secrets
-import ssl
 
 import pytest
 import yaml
 from prometheus_client.parser import text_string_to_metric_families
 
 from hypersum.deploy.setup import ALERTS
-from hypersum.node.transport import peer_headers
 from hypersum.periods import parse_day
 from hypersum.protocol import api
 from hypersum.protocol.tokens import limited_form
@@ -20,6 +16,7 @@ from hypersum.server.node import Node
 from hypersum.server.routes import Routes
 from tests.client.commands import Traffic, run
 from tests.ops.days import connect
+from tests.support.ops.routes import ask
 
 TAP = {
     *("PUT /v1/captures/x/x", "PUT /v1/shards/x", "PUT /v1/files/x", "POST /v1/get-stamp"),
@@ -35,16 +32,6 @@ READ = {
     "POST /v1/get-stamp",
     *(f"POST /v1/{name}" for name in ("list-receipts", "list-taps", "recount", "captures", "jobs/x")),
 }
-
-
-def ask(cluster, node, route, token, body=b"malformed text"):
-    """The body is malformed, so that a request which is let in does nothing."""
-    context = ssl.create_default_context(cafile=cluster.directory / "ca.pem")
-    with contextlib.closing(http.client.HTTPSConnection(node.address, context=context)) as connection:
-        headers = peer_headers(token) if token else {}
-        connection.request(*route.split(), None if route.startswith("GET") else body, headers)
-        response = connection.getresponse()
-        return response.status, response.read().decode(errors="replace")
 
 
 def create(cluster, role, tap=None):

@@ -17,7 +17,7 @@ from hypersum.protocol.view import Grant
 from tests.client.commands import COMMAND, Traffic, run, wait_for
 from tests.ops.days import connect
 from tests.ops.etcd_rig import needs_etcd
-from tests.ops.test_restore import DAY, lose_catalog
+from tests.support.ops.lost_catalog import DAY, lose_catalog
 
 
 @needs_etcd

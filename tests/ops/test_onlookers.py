@@ -19,7 +19,7 @@ from hypersum.protocol import api
 from tests.client.commands import wait_for
 from tests.ops.days import Day, connect, end
 from tests.ops.etcd_rig import needs_etcd
-from tests.ops.test_etcd_gate import at, running, starters, waiting
+from tests.support.ops.gate import at, running, starters, waiting
 
 
 def seen_at(*disks, memory=Progress()):  # noqa: B008

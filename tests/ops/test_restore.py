@@ -19,17 +19,7 @@ from hypersum.store.sqlite import read_file
 from hypersum.store.sqlite_worker import connect as open_database
 from tests.client.commands import Traffic, cells_of, run, wait_for
 from tests.ops.days import Day, connect, end
-
-DAY = "2027-01-04"
-
-
-def lose_catalog(cluster, *emptied):
-    local.down(cluster.directory)
-    for path in cluster.directory.glob("catalog.sqlite*"):
-        path.unlink()
-    for node in emptied:
-        shutil.rmtree(node.dir)
-    return local.up(cluster.directory)
+from tests.support.ops.lost_catalog import DAY, lose_catalog
 
 
 @contextmanager

@@ -24,6 +24,7 @@ from hypersum.store.blobs import Blobs
 from hypersum.store.payload import Payload
 from tests.placement.disks import at_risk, promised, until, until_safe
 from tests.placement.site import STRIPED, capture, day_after, run
+from tests.support.placement.bad_disks import unlistable
 
 DAY = day_after(0)
 
@@ -385,15 +386,6 @@ def test_a_damaged_inode_costs_only_its_own_copy(tmp_path, zones):
         assert "damage" in await site.health()
 
     run(scenario, tmp_path)
-
-
-def unlistable(folder, code=errno.EUCLEAN):
-    def scandir(path, real=os.scandir):
-        if path in (folder, str(folder)):
-            raise OSError(code, os.strerror(code))
-        return real(path)
-
-    return patch("os.scandir", scandir)
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -17,8 +17,8 @@ from hypersum.protocol.messages import FoundCatalog, WantRoom
 from hypersum.protocol.uploads import OpenUpload, PutFile
 from tests.placement.disks import kept_captures, sound_copies
 from tests.placement.site import capture, day_after, run
-from tests.placement.test_room import expired, leave_spare
-from tests.placement.test_shared_machines import found, on_disks, stated
+from tests.support.placement.room import expired, leave_spare
+from tests.support.placement.shared_machines import found, on_disks, stated
 
 DAY = day_after(0)
 

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from tests.placement.site import STRIPED, run
-from tests.placement.test_room import expired, fill_to, stocked
+from tests.support.placement.room import expired, fill_to, stocked
 
 
 @pytest.mark.parametrize("history", ["drained", "rebuilt"])

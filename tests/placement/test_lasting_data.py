@@ -11,8 +11,15 @@ from hypersum.node.trials import request_for
 from hypersum.protocol import api
 from hypersum.store.blob_names import SCRATCH
 from tests.placement.site import capture, day_after, run
-from tests.placement.test_room import expired, fill_to, hold_leaves, leave_spare, restart_with_quota, stocked
-from tests.placement.test_shared_disks import resize, used
+from tests.support.placement.room import (
+    expired,
+    fill_to,
+    hold_leaves,
+    leave_spare,
+    restart_with_quota,
+    stocked,
+)
+from tests.support.placement.shared_disks import resize, used
 
 RESULT = f"{SCRATCH}/0-{16 * 'a'}.partial-1"
 

@@ -17,7 +17,7 @@ from hypersum.protocol.api import Group, Member
 from hypersum.protocol.machines import catalog_survived, survived
 from hypersum.protocol.placement import Layout
 from hypersum.protocol.repairs import Stock
-from tests.placement.test_layout import assert_survives, changed, settled, written
+from tests.support.placement.layouts import assert_survives, changed, settled, written
 
 # A word for each machine, with the zone of each of its nodes.
 SHAPES = [

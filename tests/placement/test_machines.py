@@ -21,6 +21,7 @@ from tests.placement.disks import (
     until_safe,
 )
 from tests.placement.site import capture, day_after, run
+from tests.support.placement.holdings import held
 
 NINE = "abc" * 3
 
@@ -50,14 +51,6 @@ def test_a_machine_that_takes_a_dead_ones_address_counts_once(tmp_path, zones):
         await until_exact(site, patience_s=0)
 
     run(scenario, tmp_path, give_up_node_s=300)
-
-
-def held(method, until_set):
-    async def waiting(*arguments):
-        await until_set.wait()
-        return await method(*arguments)
-
-    return waiting
 
 
 def test_health_clears_as_soon_as_the_copies_are_made(tmp_path):

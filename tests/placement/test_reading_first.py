@@ -6,19 +6,10 @@ import pytest
 
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
-from hypersum.store.blob_names import owner_of
 from tests.placement.disks import sound_copies, until_safe
 from tests.placement.site import STRIPED, run
-from tests.placement.test_room import DAY, expired, fill_to, stocked
-
-
-async def rot_a_tile(site, matrix, name=DAY):
-    """Flip a bit in every copy of one. Matrix 0 is that of packets, and then come bytes and services."""
-    day = (await site.coordinator()).host.node.election.coordinator.index.day(name)
-    owner = owner_of(day.newest.roots[matrix].ref.blob)
-    tile = min(name for name in sound_copies(site.running) if f"{owner}.tile" in name)
-    for path in filter(None, (machine.blobs().get(tile) for machine in site.running)):
-        path.write_bytes(bytes([(data := path.read_bytes())[0] ^ 1]) + data[1:])
+from tests.support.placement.room import DAY, expired, fill_to, stocked
+from tests.support.placement.rot import rot_a_tile
 
 
 @pytest.mark.parametrize(("why", "matrix"), [("age", 0), ("age", 1), ("age", 2), ("delete", 0), ("room", 0)])

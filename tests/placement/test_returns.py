@@ -13,8 +13,8 @@ import pytest
 from hypersum.protocol import api
 from tests.placement.disks import at_risk, promised, until, until_exact
 from tests.placement.site import STRIPED, capture, day_after, run
-from tests.placement.test_rest import until_at_rest
-from tests.placement.test_room import expired, fill_to, stocked
+from tests.support.placement.rest import until_at_rest
+from tests.support.placement.room import expired, fill_to, stocked
 
 FIRST, LAST = map(int, os.environ.get("RETURN_SEEDS", "0-2").split("-"))
 CLUSTERS = (

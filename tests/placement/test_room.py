@@ -17,39 +17,27 @@ from hypersum.control.state.fullness import can_upload
 from hypersum.control.upkeep.early_expiry import RoomMaker
 from hypersum.errors import HypersumError, Refused, Unavailable
 from hypersum.node.repair import Repairer
-from hypersum.node.storage import RESERVE_SHARE
 from hypersum.node.trials import request_for
 from hypersum.periods import start_s
-from hypersum.plan.stored import CAPTURES
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.placement import Layout
-from hypersum.store.blob_names import SCRATCH, owner_of
+from hypersum.store.blob_names import SCRATCH
 from tests.faults.captures import FILE_HEADER, record
 from tests.placement.disks import kept_captures, until
 from tests.placement.site import STRIPED, capture, day_after, run
-
-DAY = day_after(-1)
-REPORT = api.NodeReport("disk", "boot", 0, 0, False, (), 0, 0, 0, 0)
-
-
-def fill_to(share, machines):
-    used = max(machine.used_bytes() for machine in machines)
-    for machine in machines:
-        machine.capacity = int(used / share)
-
-
-async def stocked(site, zones, days, sizes):
-    """Return the machines of a cluster that has published and audited these days."""
-    machines = await site.found(zones)
-    await site.fill(days, sizes)
-    await asyncio.sleep(15)
-    return machines
-
-
-async def expired(site):
-    days = (await site.coordinator()).host.node.election.coordinator.index.days
-    return [name for name, day in days.items() if day.expired]
+from tests.support.placement.room import (
+    DAY,
+    REPORT,
+    expired,
+    fill_evenly,
+    fill_to,
+    hold_leaves,
+    leave_spare,
+    offer,
+    restart_with_quota,
+    stocked,
+)
 
 
 @pytest.mark.parametrize("fault", ["off", "read-only", "lone zone"])
@@ -94,14 +82,6 @@ def test_the_room_that_a_long_rebuild_takes_costs_no_capture(tmp_path):
         assert not await expired(site) and "full-disk" not in await site.health()
 
     run(scenario, tmp_path)
-
-
-async def restart_with_quota(site, machines, disk_bytes, *, meant=False):
-    site.stop(*machines)
-    keep_s = site.settings.keep_captures_s - meant
-    for machine in machines:
-        machine.settings = replace(site.settings, disk_bytes=disk_bytes, keep_captures_s=keep_s)
-    await site.start(*machines)
 
 
 @pytest.mark.parametrize(("meant", "why"), [(True, "`disk_bytes` is below"), (False, "has been lowered")])
@@ -201,27 +181,6 @@ def test_a_rebuild_that_waits_for_one_capture_does_not_count_the_others_again_an
         await site.publish(DAY, api.Rebuild)
 
     run(scenario, tmp_path)
-
-
-async def offer(site, data, size=0):
-    """Send a file once, as `curl` does, and return whether it was taken. By default it has its true size."""
-    machine, chunks = site.running[0], [data]
-
-    async def read():
-        return chunks.pop() if chunks else b""
-
-    with suppress(Unavailable):
-        return await machine.host.process.spawn(
-            machine.host.node.ingest.upload("tap", "file", read, len(data) if size == 0 else size)
-        )
-    return None
-
-
-def leave_spare(size, machines):
-    """Give all disks the same capacity, which leaves the fullest this much for uploads."""
-    used = max(machine.used_bytes() for machine in machines)
-    for machine in machines:
-        machine.capacity = int((used + size) / (1 - 1.25 * RESERVE_SHARE))
 
 
 def test_room_is_made_for_a_file_whose_first_pieces_fill_the_disks(tmp_path):
@@ -420,19 +379,6 @@ def test_room_is_made_when_the_first_of_equal_disks_to_fill_stop_the_uploads(tmp
         assert await expired(site) == [day_after(-4)]
 
     run(scenario, tmp_path)
-
-
-async def hold_leaves(site, machine, size):
-    """As if it had counted the last file, and that had so many bytes of cells."""
-    owner = owner_of(max(kept_captures(site)))
-    machine.host.node.blobs.put(f"{CAPTURES}/{owner}.leaf-{machine.id}", bytes(size))
-
-
-async def fill_evenly(site, machines):
-    most = max(machine.used_bytes() for machine in machines)
-    for machine in machines:
-        await hold_leaves(site, machine, most - machine.used_bytes())
-    fill_to(0.86, machines)
 
 
 @pytest.mark.parametrize("cause", ["small disk", "other program", "lone zone"])

@@ -20,8 +20,8 @@ from hypersum.store.blobs import Blobs
 from hypersum.work.gathering import recounts_of
 from tests.placement.disks import at_risk, kept_captures, promised, until, until_exact, until_safe
 from tests.placement.site import STRIPED, capture, day_after, run
-from tests.placement.test_bad_disks import unlistable
-from tests.placement.test_room import expired, fill_evenly, fill_to, leave_spare, stocked
+from tests.support.placement.bad_disks import unlistable
+from tests.support.placement.room import expired, fill_evenly, fill_to, leave_spare, stocked
 
 
 def test_the_damaged_copies_of_one_disk_cost_no_capture(tmp_path):

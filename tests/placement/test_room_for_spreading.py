@@ -11,8 +11,8 @@ from hypersum.control.upkeep.janitor import Janitor
 from hypersum.node.storage import Storage
 from tests.placement.disks import at_risk, promised, sound_copies
 from tests.placement.site import CAPACITY, STRIPED, day_after, run
-from tests.placement.test_room import expired, fill_to
-from tests.placement.test_shared_machines import found, on_disks, stated, until_both_are
+from tests.support.placement.room import expired, fill_to
+from tests.support.placement.shared_machines import found, on_disks, stated, until_both_are
 
 
 async def upgraded(site, shape, share, capacity=None):

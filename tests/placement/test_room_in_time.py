@@ -15,8 +15,8 @@ from hypersum.protocol.uploads import OpenUpload
 from tests.faults.captures import FILE_HEADER, record
 from tests.placement.disks import at_risk, promised, until_safe
 from tests.placement.site import STRIPED, capture, day_after, run
-from tests.placement.test_reading_first import rot_a_tile
-from tests.placement.test_room import expired, fill_evenly, fill_to, stocked
+from tests.support.placement.room import expired, fill_evenly, fill_to, stocked
+from tests.support.placement.rot import rot_a_tile
 
 
 def without_passes():

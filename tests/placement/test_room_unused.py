@@ -17,7 +17,7 @@ from hypersum.protocol.uploads import PutTrial
 from hypersum.store import index
 from tests.faults.captures import FILE_HEADER, record
 from tests.placement.site import day_after, run
-from tests.placement.test_room import expired, leave_spare, offer
+from tests.support.placement.room import expired, leave_spare, offer
 
 OLDEST, NEWER, AWAY = day_after(-3), day_after(-2), day_after(-9)
 

@@ -10,16 +10,8 @@ from hypersum.protocol import api, volumes
 from hypersum.store.blob_names import SCRATCH
 from tests.placement.disks import until
 from tests.placement.site import capture, day_after, run
-from tests.placement.test_room import REPORT, expired, hold_leaves, offer
-
-
-def resize(machines, capacity):
-    for machine in machines:
-        machine.capacity = int(capacity)
-
-
-def used(machines):
-    return sum(machine.used_bytes() for machine in machines)
+from tests.support.placement.room import REPORT, expired, hold_leaves, offer
+from tests.support.placement.shared_disks import resize, used
 
 
 @pytest.mark.parametrize(("free", "days"), [(0.13, 1), (0.02, 3)])

@@ -1,7 +1,6 @@
 """Machines run several nodes each. What is on the disks outlasts as many machines as `status` says."""
 
 import asyncio
-from itertools import combinations
 from unittest.mock import patch
 
 import pytest
@@ -13,53 +12,14 @@ from hypersum.node.captures import Captures
 from hypersum.node.sending import Copier
 from hypersum.node.storage import Storage
 from hypersum.protocol import api
-from hypersum.protocol.config import Control
-from hypersum.protocol.messages import FoundCatalog
 from hypersum.protocol.uploads import OpenUpload
 from hypersum.store.blob_names import new_owner
-from tests.placement.disks import promised, sound_copies, until, until_exact
+from tests.placement.disks import until_exact
 from tests.placement.site import STRIPED, day_after, run
-from tests.placement.test_machines import held
+from tests.support.placement.holdings import held
+from tests.support.placement.shared_machines import found, on_disks, stated, until_both_are
 
 SIX = "aa bb cc aa bb cc"  # A word for each machine, with the zone of each of its nodes.
-
-
-async def found(site, shape, *, named=True):
-    """Return each machine's nodes. The first three nodes of different machines, if any, are control nodes."""
-    places = sorted((n, m, zone) for m, zones in enumerate(shape.split()) for n, zone in enumerate(zones))
-    machines = [[] for _ in shape.split()]
-    for at, (_, m, zone) in enumerate(places):
-        machines[m].append(site.machine(zone, control=at < 3, runs_on=f"m{m}" * named))
-    site.controls = tuple(Control(node.id, node.address) for node in site.machines[:3])
-    await site.start(*site.machines)
-    await site.ask(FoundCatalog())
-    await asyncio.sleep(5)
-    return machines
-
-
-async def on_disks(site, machines):
-    """Return how many machines can be lost, by trying every loss of one and of two."""
-    things = await promised(site)
-    copies = sound_copies(site.running)
-
-    def is_outlasted(count):
-        losses = [set().union(*some) for some in combinations([*machines, []], count)]
-        return all(sum(bool(copies[b] - lost) for b in blobs) >= n for blobs, n in things for lost in losses)
-
-    return is_outlasted(1) + is_outlasted(2)
-
-
-async def stated(site):
-    upkeep = (await site.ask(api.GetStatus())).upkeep
-    return None if upkeep.unchecked else upkeep.machines_survived
-
-
-async def until_both_are(site, machines, expected):
-    async def wrong():
-        both = await stated(site), await on_disks(site, machines)
-        return both != (expected, expected) and [both]
-
-    await until(wrong, 200)
 
 
 @pytest.mark.parametrize(

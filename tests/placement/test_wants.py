@@ -16,8 +16,8 @@ from hypersum.protocol import api
 from tests.faults.captures import FILE_HEADER, record
 from tests.placement.disks import until
 from tests.placement.site import capture, day_after, run
-from tests.placement.test_room import DAY, expired, hold_leaves, leave_spare, offer, stocked
 from tests.simulation.drafts import in_steps
+from tests.support.placement.room import DAY, expired, hold_leaves, leave_spare, offer, stocked
 
 
 def test_a_file_that_only_its_small_node_cannot_hold_costs_no_capture(tmp_path):

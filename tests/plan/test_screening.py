@@ -16,7 +16,7 @@ from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Segment
 from hypersum.plan.stored import Piece, pack
 from hypersum.store import index, pacing
-from tests.records.test_compaction import chain_of
+from tests.support.records.chains import chain_of
 
 DAY = "1970-01-01"
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from hypersum.work.gathering import CapturesMissing, gather
 from hypersum.work.intake import admit
 from tests.records.model import DAYS
-from tests.records.test_compaction import PACKETS, chain_of
+from tests.support.records.chains import PACKETS, chain_of
 
 
 def test_an_upload_that_is_mended_and_ended_again_is_told_what_it_added():

@@ -1,7 +1,6 @@
 """Histories of compacted appends that random ones seldom reach."""
 
 import asyncio
-from contextlib import asynccontextmanager
 
 import pytest
 
@@ -11,22 +10,7 @@ from hypersum.plan.compaction import RUN_APPENDS, runs
 from hypersum.plan.receipt import VOID
 from hypersum.work.gathering import CapturesMissing, gather
 from tests.records.model import DAYS
-from tests.records.test_rule import World
-
-PACKETS = ((0, "a"),) * 1000
-
-
-@asynccontextmanager
-async def chain_of(*ends):
-    world = World(0)
-    world.taps, world.meddles = "a", 0
-    await world.take_over()
-    for end in ends:
-        await world.upload(PACKETS[:end], world.acknowledged[-1][1] if world.acknowledged else None)
-    await world.round(0)
-    yield world
-    for task in world.tasks:
-        task.cancel()
+from tests.support.records.chains import PACKETS, chain_of
 
 
 async def compact(world):

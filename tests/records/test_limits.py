@@ -13,7 +13,7 @@ from hypersum.plan.receipt import Segment
 from hypersum.plan.stored import LeafEntry, Piece, Ref, Stored, Stripe, pack
 from hypersum.store.catalog import MAX_COMMIT_BYTES
 from tests.records.model import DAYS
-from tests.records.test_compaction import PACKETS, chain_of
+from tests.support.records.chains import PACKETS, chain_of
 
 
 def test_a_file_whose_receipts_fit_in_no_commit_is_refused():

@@ -22,8 +22,8 @@ from hypersum.store import layout
 from hypersum.store.journal import Batch
 from hypersum.work.intake import admit
 from tests.records.model import DAYS
-from tests.records.test_compaction import PACKETS, chain_of
-from tests.records.test_forks import join, take_in
+from tests.support.records.chains import PACKETS, chain_of
+from tests.support.records.forks import join, take_in
 
 DAY = DAYS[0]
 KEPT = Day(DAY, last_version=1)

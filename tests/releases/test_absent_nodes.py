@@ -9,23 +9,11 @@ import pytest
 from hypersum.errors import Busy
 from hypersum.format1.old_disks import OldDisks
 from hypersum.protocol import api
-from tests.releases.history import MISCOUNTED, UNPUBLISHED
+from tests.releases.history import MISCOUNTED
 from tests.releases.simulated import OldCluster
 from tests.simulation.loop import simulate
-from tests.simulation.test_old_catalogs import stop
-
-HISTORY = "0.4.0-history"
-
-
-@pytest.fixture(autouse=True)
-def folder(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-
-
-async def is_whole(cluster):
-    assert not any(usage.lost for usage in (await cluster.migrated()).usage)
-    assert (await cluster.reach(api.Rebuild(UNPUBLISHED))).included_packets == 20_900
-    assert (await cluster.reach(api.Rebuild(MISCOUNTED))).included_packets == 1000
+from tests.support.releases.absent_nodes import HISTORY, folder, is_whole  # noqa: F401
+from tests.support.simulation.old_catalogs import stop
 
 
 def test_it_waits_for_workers_that_were_given_up_on():
@@ -42,7 +30,7 @@ def test_it_waits_for_workers_that_were_given_up_on():
 
 def test_nodes_that_fall_silent_as_a_day_begins_lose_it_nothing():
     async def scenario():
-        cluster, folder, pauses = OldCluster(HISTORY, "abcabc"), OldDisks.folder, []
+        cluster, folder, pauses = OldCluster(HISTORY, "abcabc"), OldDisks.folder, []  # noqa: F811
 
         async def listed_late(disks, name):
             if name == MISCOUNTED and not pauses:

@@ -20,13 +20,7 @@ from tests.releases.history import EXPIRED, MISCOUNTED, NEXT
 from tests.releases.simulated import OldCluster
 from tests.simulation.disks import _Draft
 from tests.simulation.loop import simulate
-
-EDGES = "0.4.0-edges"
-
-
-@pytest.fixture(autouse=True)
-def folder(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
+from tests.support.releases.edges import EDGES, folder, send  # noqa: F401
 
 
 def with_disks_used(share, zones="abc"):
@@ -35,15 +29,6 @@ def with_disks_used(share, zones="abc"):
     cluster = OldCluster(EDGES, zones, disk_bytes=int(used / share))
     cluster.start_some(range(3))
     return cluster
-
-
-async def send(cluster, name, data, tap="a", **options):
-    chunks, host = [b"", data], cluster.host(cluster.members[0])
-
-    async def read():
-        return chunks.pop() if chunks else b""
-
-    return await cluster.on(host, host.node.ingest.upload(tap, name, read, len(data), **options))
 
 
 def test_it_needs_room_for_a_few_files_and_not_for_a_day():

@@ -22,8 +22,8 @@ from tests.releases import grown
 from tests.releases.edges import AFTER, BEFORE
 from tests.releases.history import EXPIRED, UNPUBLISHED
 from tests.releases.simulated import OldCluster
-from tests.releases.test_absent_nodes import HISTORY, folder, is_whole  # noqa: F401
 from tests.simulation.loop import simulate
+from tests.support.releases.absent_nodes import HISTORY, folder, is_whole  # noqa: F401
 
 
 def test_a_restore_counts_the_nodes_that_only_the_labels_know_of():

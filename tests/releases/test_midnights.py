@@ -4,8 +4,8 @@ from hypersum.protocol import api
 from tests.capture import forms
 from tests.releases.midnights import LENGTHS, PACKETS, packets
 from tests.releases.simulated import OldCluster
-from tests.releases.test_edges import folder, send  # noqa: F401
 from tests.simulation.loop import simulate
+from tests.support.releases.edges import folder, send  # noqa: F401
 
 
 def test_files_that_were_sent_at_two_lengths_are_read_and_count_once_in_any_form():

@@ -12,8 +12,8 @@ from tests.releases.misdated import DAYS, capture
 from tests.releases.redated import EXPIRED, REFILLED, UNORDERED, UNPUBLISHED
 from tests.releases.simulated import OldCluster
 from tests.releases.spoiled import DAY, NODES
-from tests.releases.test_edges import folder, send  # noqa: F401
 from tests.simulation.loop import simulate
+from tests.support.releases.edges import folder, send  # noqa: F401
 
 
 def test_a_resend_that_replaces_lost_bytes_loses_no_packet_in_a_rebuild():

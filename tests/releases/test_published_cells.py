@@ -9,8 +9,8 @@ from tests.capture import forms
 from tests.client.commands import Traffic
 from tests.releases.edges import AFTER, BEFORE
 from tests.releases.simulated import OldCluster
-from tests.releases.test_edges import EDGES, folder, send  # noqa: F401
 from tests.simulation.loop import simulate
+from tests.support.releases.edges import EDGES, folder, send  # noqa: F401
 
 
 def from_before_midnight(count, seed=0, first=0):

@@ -5,7 +5,8 @@ import pytest
 from hypersum.plan.merging import HARD, PACE, SOFT
 from hypersum.plan.task import ranges_of
 from hypersum.work.batching import Batching
-from tests.rounds.memory import SHAPE, Day, Site
+from tests.rounds.memory import SHAPE, Day
+from tests.support.rounds.additions import old_layers_read
 
 
 def test_a_late_file_writes_in_proportion_to_itself_and_shares_the_rest():
@@ -96,16 +97,6 @@ def test_each_worker_adds_a_close_to_the_hour_and_the_day_in_one_call():
     day.run(day.plan(leaves))
     assert day.calls - before == 6 + 6  # To gather the leaves, and to add them.
     day.check()
-
-
-def old_layers_read(day, monkeypatch, packets):
-    """Add to the day, and return how many of its layers that read."""
-    read, original = set(), Site.slice
-    old = {ref for page in day.pages.values() for tile in page.tiles for ref in tile.refs}
-    monkeypatch.setattr(Site, "slice", lambda site, ref, *keys: read.add(ref) or original(site, ref, *keys))
-    day.add(packets, merge=False)
-    day.check()
-    return len(read & old)
 
 
 def test_without_indexes_only_the_tiles_that_gain_cells_are_read(monkeypatch):

@@ -16,7 +16,7 @@ from hypersum.work import adding, indexes
 from hypersum.work.indexes import Indexes
 from tests.placement.site import run
 from tests.rounds.memory import Day
-from tests.rounds.test_additions import old_layers_read
+from tests.support.rounds.additions import old_layers_read
 
 
 def test_summaries_stay_right_whatever_happens_to_the_files(monkeypatch, tmp_path):

@@ -14,7 +14,7 @@ from hypersum.node import precedence
 from hypersum.node.readiness import MOST_LOAD
 from hypersum.plan.stored import Ref
 from hypersum.server.jobs import Jobs
-from tests.kept.test_jobs import QUERY, node_with
+from tests.support.kept.jobs import QUERY, node_with
 
 ROW = b"\x01\x0a\x00\x00\xff"
 

@@ -1,51 +1,21 @@
 """The nodes that happen to answer are never taken for the cluster, by an empty catalog or by a restore."""
 
 import asyncio
-import re
 from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
-from hypersum.errors import Busy, HypersumError, Unavailable
+from hypersum.errors import Busy, Unavailable
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.store.blob_names import JOURNAL
 from tests.simulation.disks import Disk
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.restores import Restored
-from tests.simulation.test_old_catalogs import ask_at, image_of, stop
-from tests.simulation.test_restores import FILES, is_whole, publish, restored, started
-
-
-async def start(cluster, members, for_s=10):
-    for member in members:
-        cluster.start(member)
-    await asyncio.sleep(for_s)
-
-
-def lose_catalog(cluster, emptied=()):
-    cluster.judge.on_loss()
-    cluster.stored.sealed = {}
-    for member in emptied:
-        cluster.disks[member].empty()
-
-
-async def refusal(cluster, call=None):
-    with pytest.raises(HypersumError) as refused:
-        await asyncio.wait_for(cluster.ask(call or api.Restore()), 200)
-    return str(refused.value)
-
-
-async def override(cluster):
-    """Do as the refusal says, and return it."""
-    said = await refusal(cluster)
-    await cluster.ask(api.Restore(without=int(re.search(r"--without (\d+)", said)[1])))
-    return said
-
-
-def holding(cluster, part):
-    return [m for m in cluster.members if any(part in blob for blob in cluster.disks[m].blobs)]
+from tests.support.simulation.old_catalogs import ask_at, image_of, stop
+from tests.support.simulation.restores import FILES, is_whole, publish, restored, started
+from tests.support.simulation.witnesses import holding, lose_catalog, override, refusal, start
 
 
 def test_an_emptied_catalog_answers_nothing_however_late_the_workers_come():

@@ -5,7 +5,7 @@ import os
 from collections import Counter
 from contextlib import suppress
 from itertools import cycle, islice
-from unittest.mock import PropertyMock, patch
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from hypersum.capture import loaded
 from hypersum.control.coordinator import Coordinator
 from hypersum.control.rounds.measurer import GATHER_S
-from hypersum.control.state.leases import BACKLOG_LEASES, Leases
+from hypersum.control.state.leases import BACKLOG_LEASES
 from hypersum.errors import Busy
 from hypersum.plan.admission import Offer
 from hypersum.plan.receipt import VOID
@@ -24,33 +24,9 @@ from hypersum.protocol.uploads import OpenUpload
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.whole_nodes import Cluster
+from tests.support.simulation.backlogs import Site, in_backlog, with_one_file
 
 TEAMS = 3
-
-
-class Site:
-    async def start(self, zones="abc" * 24):
-        self.cluster = cluster = Cluster([], zones, Settings())
-        await cluster.start_all()
-        await asyncio.sleep(12)
-        self.leader = cluster.host(await cluster.coordinator())
-        self.workers = [cluster.host(member) for member in cluster.members if not member.control]
-        self.relays = {host.node.follower.heartbeat.via for host in self.workers} - {
-            self.leader.node.me.address
-        }
-        self.others = [host for host in self.workers if host.node.me.address not in self.relays]
-        return self
-
-    def lease(self, host):
-        return host.process.spawn(
-            host.node.ingest.open_or_refer(OpenUpload("tap", (4,), nonce=os.urandom(16)), b"")
-        )
-
-    async def crowd(self):
-        hosts = self.workers * (1 + BACKLOG_LEASES // len(self.workers))
-        leases = await asyncio.gather(*map(self.lease, hosts))
-        assert len({lease.upload for lease in leases}) == len(hosts)
-        await asyncio.sleep(2)
 
 
 def test_only_relays_call_the_coordinator_and_a_crowd_shares_its_calls():
@@ -206,18 +182,6 @@ def test_a_coordinator_that_stands_still_keeps_its_place_for_longer_in_a_backlog
         assert (site.cluster.host(await site.cluster.coordinator()) is site.leader) == stays
 
     simulate(scenario(), 0)
-
-
-def in_backlog(backlog=True):
-    return patch.object(Leases, "backlog", PropertyMock(return_value=backlog))
-
-
-async def with_one_file():
-    cluster = Cluster([file := file_of(23, start_s=0, packets=9)], "abc", Settings(), piece_bytes=200)
-    await cluster.start_all()
-    await asyncio.sleep(12)
-    await cluster.send(file)
-    return cluster
 
 
 @pytest.mark.parametrize("backlog", [False, True])

@@ -17,7 +17,7 @@ from hypersum.protocol.messages import Admit, AskAll
 from hypersum.store.blob_names import new_owner
 from hypersum.store.journal import Journal
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_restores import FILES, publish, started
+from tests.support.simulation.restores import FILES, publish, started
 
 
 def test_a_crowd_has_at_most_two_hundred_offers_before_the_next_heartbeat():

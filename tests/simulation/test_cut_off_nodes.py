@@ -11,7 +11,7 @@ from hypersum.node import follower as following
 from hypersum.node.follower import TRUST_VIEW_S
 from hypersum.protocol import api
 from tests.simulation.loop import simulate
-from tests.simulation.test_one_way_links import coordinators, links, started
+from tests.support.simulation.links import coordinators, links, started
 
 SECRET = "a secret that is long enough for any token" * 2
 

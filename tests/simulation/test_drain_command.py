@@ -15,8 +15,8 @@ from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from tests.simulation.disks import Disk
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_lost_data import FILES
 from tests.simulation.whole_nodes import Cluster
+from tests.support.simulation.lost_data import FILES
 
 FREED = "can be switched off"
 

@@ -8,8 +8,8 @@ from hypersum.node.ingest import Ingest
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_lost_data import FILES
 from tests.simulation.whole_nodes import Cluster
+from tests.support.simulation.lost_data import FILES
 
 
 async def with_open_upload():

@@ -12,15 +12,17 @@ from hypersum.client import health
 from hypersum.control.state import events
 from hypersum.node.signing import Signing
 from hypersum.protocol import api
+from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Echo, HeartbeatTeam, Join, TeamEchoes
 from hypersum.protocol.witness import Witness, journal_blob
 from hypersum.store.blob_names import JOURNAL, new_owner
-from tests.placement.test_lying_relays import enroll_in_teams_of_three
 from tests.simulation.loop import simulate
-from tests.simulation.test_absent_witnesses import override, start
-from tests.simulation.test_old_catalogs import image_of, stop
-from tests.simulation.test_restores import FILES, Restored, Settings
-from tests.simulation.test_side_histories import create
+from tests.simulation.restores import Restored
+from tests.support.placement.teams import enroll_in_teams_of_three
+from tests.support.simulation.old_catalogs import image_of, stop
+from tests.support.simulation.restores import FILES
+from tests.support.simulation.side_histories import create
+from tests.support.simulation.witnesses import override, start
 
 MADE_UP = Witness("madeup", 10**6)
 

@@ -16,24 +16,10 @@ from hypersum.store import index, layout
 from hypersum.store.catalog import MAX_COMMIT_BYTES
 from tests.simulation.captures import File, file_of, spliced
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_lost_data import FILES, failing_rounds, lose_the_last_file
-from tests.simulation.test_present_state import is_readable
 from tests.simulation.whole_nodes import Cluster
-
-
-async def stop_the_third(cluster):
-    cluster.host(cluster.members[2]).kill(silent=False)
-    await asyncio.sleep(10)
-
-
-def restart_all(cluster, loses_both):
-    """The two nodes that have been up may lose the day meanwhile."""
-    for member in cluster.members[:2]:
-        cluster.host(member).kill(silent=False)
-        if loses_both:
-            cluster.disks[member].lose(DAY, "captures")
-    for member in cluster.members:
-        cluster.start(member)
+from tests.support.simulation.days import is_readable
+from tests.support.simulation.few_copies import restart_all, stop_the_third
+from tests.support.simulation.lost_data import FILES, failing_rounds, lose_the_last_file
 
 
 async def published_without_a_node():

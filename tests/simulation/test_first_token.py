@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from hypersum.errors import Denied
 from hypersum.protocol import api
 from tests.simulation.loop import simulate
-from tests.simulation.test_absent_witnesses import start
-from tests.simulation.test_old_catalogs import stop
-from tests.simulation.test_restores import FILES, restored, started
-from tests.simulation.test_side_histories import as_release_0_5, create, names, secret
+from tests.support.simulation.old_catalogs import stop
+from tests.support.simulation.restores import FILES, restored, started
+from tests.support.simulation.side_histories import as_release_0_5, create, names, secret
+from tests.support.simulation.witnesses import start
 
 
 @pytest.mark.parametrize("halted_first", [False, True])

@@ -6,7 +6,7 @@ from hypersum.errors import Unavailable
 from hypersum.protocol import api
 from tests.simulation.captures import draw_files
 from tests.simulation.loop import simulate
-from tests.simulation.test_one_way_links import coordinators, started
+from tests.support.simulation.links import coordinators, started
 
 
 def test_it_answers_no_call_once_its_disk_hangs(monkeypatch):

@@ -13,11 +13,11 @@ from hypersum.protocol.config import Settings
 from hypersum.store.blob_names import JOURNAL
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.restores import Restored
-from tests.simulation.test_absent_witnesses import lose_catalog, override, start
-from tests.simulation.test_old_catalogs import image_of, stop
-from tests.simulation.test_restores import FILES, publish, started
-from tests.simulation.test_side_histories import forked, packets
 from tests.simulation.whole_nodes import Cluster
+from tests.support.simulation.old_catalogs import image_of, stop
+from tests.support.simulation.restores import FILES, publish, started
+from tests.support.simulation.side_histories import forked, packets
+from tests.support.simulation.witnesses import lose_catalog, override, start
 
 
 def journal(cluster):

@@ -16,7 +16,7 @@ from tests.simulation.captures import File, file_of, truth
 from tests.simulation.judge import now_s
 from tests.simulation.live import Followed
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_lost_data import failing_rounds, lose
+from tests.support.simulation.lost_data import failing_rounds, lose
 
 
 async def send_in_four_parts(cluster, file):

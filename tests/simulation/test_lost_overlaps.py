@@ -8,8 +8,8 @@ from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_lost_data import failing_rounds, lose
 from tests.simulation.whole_nodes import Cluster
+from tests.support.simulation.lost_data import failing_rounds, lose
 
 WHOLE = file_of(0, start_s=0, packets=300)
 PART = replace(WHOLE, packets=WHOLE.packets[50:250])

@@ -6,9 +6,9 @@ from hypersum.errors import Refused
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_few_copies import restart_all, stop_the_third
-from tests.simulation.test_lost_data import FILES, failing_rounds
 from tests.simulation.whole_nodes import Cluster
+from tests.support.simulation.few_copies import restart_all, stop_the_third
+from tests.support.simulation.lost_data import FILES, failing_rounds
 
 
 async def expired():

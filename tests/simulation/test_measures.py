@@ -29,10 +29,7 @@ from tests.simulation.captures import File, file_of
 from tests.simulation.live import Followed
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.whole_nodes import Cluster
-
-
-def failing_passes():
-    return patch.object(Pass, "run", side_effect=Unavailable("no lead answers"))
+from tests.support.simulation.passes import failing_passes, published
 
 
 @pytest.mark.parametrize("step", [1, 1500])
@@ -58,15 +55,6 @@ def test_a_compaction_across_the_last_pass_adds_nothing_twice(tmp_path, caplog, 
 
     with patch("hypersum.control.rounds.priority.STEP_RECEIPTS", step):
         simulate(scenario(), 0)
-
-
-async def published(**settings):
-    file = file_of(1, start_s=0, packets=20)
-    cluster = Cluster([file], "abca", Settings(audit_every_s=2, **settings))
-    await cluster.start_all()
-    await cluster.send(file)
-    await cluster.publish(api.Publish, DAY)
-    return cluster
 
 
 def test_captures_stay_until_their_bytes_are_stored():

@@ -15,7 +15,7 @@ from tests.simulation.captures import draw_files
 from tests.simulation.disks import Disk
 from tests.simulation.loop import simulate
 from tests.simulation.machines import Running
-from tests.simulation.test_one_way_links import coordinators, started, until
+from tests.support.simulation.links import coordinators, started, until
 
 
 def start(cluster, member, config):

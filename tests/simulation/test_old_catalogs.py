@@ -8,32 +8,8 @@ from hypersum.errors import Busy, HypersumError
 from hypersum.protocol import api
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.network import CATALOG
-from tests.simulation.test_restores import FILES, is_whole, publish, restored, started
-
-
-def image_of(cluster, *members):
-    """Return what puts the catalog, and some disks, back to this moment."""
-    sealed, disks = dict(cluster.stored.sealed), [cluster.disks[member] for member in members]
-    images = [(dict(disk.blobs), disk.label) for disk in disks]
-
-    def go_back():
-        cluster.judge.on_loss()
-        cluster.stored.sealed = sealed
-        for disk, (blobs, label) in zip(disks, images, strict=True):
-            disk.swap(blobs)
-            disk.label = label
-
-    return go_back
-
-
-async def ask_at(cluster, member, call):
-    return await cluster.on(host := cluster.host(member), host.node.follower.ask(call, patience_s=10))
-
-
-async def stop(cluster, members, for_s):
-    for member in members:
-        cluster.host(member).kill(silent=False)
-    await asyncio.sleep(for_s)
+from tests.support.simulation.old_catalogs import ask_at, image_of, stop
+from tests.support.simulation.restores import FILES, is_whole, publish, restored, started
 
 
 @pytest.mark.parametrize("busy", [False, True], ids=["idle", "busy"])

@@ -11,9 +11,9 @@ from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_lost_data import failing_rounds
-from tests.simulation.test_present_state import is_readable
 from tests.simulation.whole_nodes import Cluster
+from tests.support.simulation.days import is_readable
+from tests.support.simulation.lost_data import failing_rounds
 
 FILES = [file_of(hour, start_s=3600 * hour, packets=5) for hour in range(3)]
 

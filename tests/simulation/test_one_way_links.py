@@ -11,45 +11,13 @@ from hypersum.errors import HypersumError
 from hypersum.node.relay import ask_each
 from hypersum.plan.bands import TEAM
 from hypersum.protocol import api, uploads
-from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import ListFolders
 from hypersum.store.whole import WholeCatalog
 from tests.simulation.captures import draw_files
 from tests.simulation.loop import simulate
-from tests.simulation.whole_nodes import Cluster
+from tests.support.simulation.links import coordinators, links, started, until
 
 JUMBO_FRAME = 9000
-
-
-async def started(nodes, files=(), **settings):
-    """Its network drops the calls in `dropped`, as a firewall does, and passes the replies to others."""
-    cluster = Cluster(list(files), ("abc" * nodes)[:nodes], Settings(**settings))
-    cluster.dropped, request = set(), cluster.network.request
-
-    def filtered(sender, address, *rest):
-        if (sender, address) in cluster.dropped:
-            return asyncio.Queue(), lambda: None
-        return request(sender, address, *rest)
-
-    cluster.network.request = filtered
-    await cluster.start_all()
-    await asyncio.sleep(8)
-    return cluster
-
-
-def links(callers, called):
-    return {(caller.address, other.address) for caller in callers for other in called}
-
-
-def coordinators(cluster):
-    elections = {member: cluster.host(member).node.election for member in cluster.members[:3]}
-    return {member: election.coordinator for member, election in elections.items() if election.coordinator}
-
-
-async def until(condition, within_s):
-    async with asyncio.timeout(within_s):
-        while not condition():
-            await asyncio.sleep(0.1)
 
 
 @pytest.mark.parametrize("fault", ["deaf", "mute", "deaf to workers", "cut from workers"])

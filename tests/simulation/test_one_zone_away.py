@@ -8,9 +8,9 @@ from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.store import index
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_lost_data import FILES, failing_rounds
-from tests.simulation.test_present_state import is_readable
 from tests.simulation.whole_nodes import Cluster
+from tests.support.simulation.days import is_readable
+from tests.support.simulation.lost_data import FILES, failing_rounds
 
 
 @pytest.mark.parametrize("keep_captures_s", [0, 10**6])

@@ -12,9 +12,9 @@ from hypersum.protocol.config import Settings
 from hypersum.work.measuring import Pass, reach_of
 from tests.simulation.captures import File, file_of
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_measures import failing_passes, published
-from tests.simulation.test_present_state import is_readable
 from tests.simulation.whole_nodes import Cluster
+from tests.support.simulation.days import is_readable
+from tests.support.simulation.passes import failing_passes, published
 
 
 async def index_of(cluster):

@@ -13,8 +13,8 @@ from hypersum.protocol.config import Settings
 from hypersum.work.measuring import Pass
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_measures import published
 from tests.simulation.whole_nodes import Cluster
+from tests.support.simulation.passes import published
 
 
 @pytest.mark.parametrize(("packets", "is_read"), [(150, True), (150, False), (5, False)])

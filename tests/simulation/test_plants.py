@@ -12,11 +12,11 @@ from hypersum.control.rounds.runner import Runner
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.protocol import api
 from hypersum.store.journal import Journal
-from tests.simulation import test_lost_data
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.plants import PLANTS
-from tests.simulation.test_lost_data import failing_rounds, lose
-from tests.simulation.test_restores import FILES, publish, started
+from tests.support.simulation import lost_data
+from tests.support.simulation.lost_data import failing_rounds, lose
+from tests.support.simulation.restores import FILES, publish, started
 
 
 async def until(condition):
@@ -73,7 +73,7 @@ async def lose_a_copy_between_two_orders_to_delete_a_surplus_one():
 
 async def salvage_just_after_the_snapshot_was_out_of_reach():
     """That snapshot is the only place of a lost capture's packets."""
-    cluster, files = await test_lost_data.started(), test_lost_data.FILES
+    cluster, files = await lost_data.started(), lost_data.FILES
     for file in files[:2]:
         await cluster.send(file)
     await until(lambda: cluster.judge.day(DAY).included == 2)

@@ -18,8 +18,9 @@ from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Inventory
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_lost_data import FILES, failing_rounds, lose
 from tests.simulation.whole_nodes import Cluster
+from tests.support.simulation.days import is_readable
+from tests.support.simulation.lost_data import FILES, failing_rounds, lose
 
 
 async def added_up(zones="abc", audit_every_s=1, **settings):
@@ -52,11 +53,6 @@ async def send_and_lose(cluster, file):
     """Only its leaves stay."""
     await cluster.send(file, form=bytes)
     await lose(cluster, f"{last_upload(cluster)}.stripe")
-
-
-def is_readable(cluster):
-    held = {name for disk in cluster.disks.values() for name in disk.blobs}
-    return cluster.judge.blobs_of(cluster.judge.day(DAY).newest) <= held
 
 
 async def is_refused(cluster, call, text):

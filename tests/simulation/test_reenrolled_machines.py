@@ -5,11 +5,11 @@ import asyncio
 from hypersum.control.state.tables import FORMER_KEYS
 from hypersum.store.blob_names import JOURNAL
 from tests.simulation.loop import simulate
-from tests.simulation.test_absent_witnesses import lose_catalog, override, start
-from tests.simulation.test_old_catalogs import stop
-from tests.simulation.test_restores import started
-from tests.simulation.test_revoked_machines import is_shut_out, revoke
-from tests.simulation.test_side_histories import create
+from tests.support.simulation.old_catalogs import stop
+from tests.support.simulation.restores import started
+from tests.support.simulation.revoking import is_shut_out, revoke
+from tests.support.simulation.side_histories import create
+from tests.support.simulation.witnesses import lose_catalog, override, start
 
 
 def test_a_revocation_whose_record_is_lost_does_not_reach_a_later_key():

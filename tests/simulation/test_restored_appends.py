@@ -14,12 +14,12 @@ from hypersum.store.blob_names import JOURNAL
 from tests.simulation.captures import File, file_of
 from tests.simulation.live import Followed
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_absent_witnesses import holding, start
-from tests.simulation.test_old_catalogs import stop
-from tests.simulation.test_restored_expiry import is_sound
-from tests.simulation.test_restored_matrices import no_rounds
-from tests.simulation.test_restores import FILES
-from tests.simulation.test_side_histories import Fork, packets
+from tests.support.simulation.days import is_sound
+from tests.support.simulation.expiry import no_rounds
+from tests.support.simulation.old_catalogs import stop
+from tests.support.simulation.restores import FILES
+from tests.support.simulation.side_histories import Fork, packets
+from tests.support.simulation.witnesses import holding, start
 
 LIVE = file_of(23, start_s=0, packets=140, cells=5)
 

@@ -7,9 +7,9 @@ from hypersum.control.rounds.measurer import Measurer
 from hypersum.errors import Unavailable
 from hypersum.protocol import api
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_restored_matrices import publish_and_expire
-from tests.simulation.test_restores import FILES
-from tests.simulation.test_side_histories import forked
+from tests.support.simulation.expiry import publish_and_expire
+from tests.support.simulation.restores import FILES
+from tests.support.simulation.side_histories import forked
 
 
 def test_a_day_whose_captures_the_other_history_let_go_gets_that_ones_bytes():

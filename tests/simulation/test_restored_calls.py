@@ -9,9 +9,9 @@ from hypersum.errors import HypersumError, NotFound
 from hypersum.protocol import api
 from tests.simulation.captures import File
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_restored_matrices import no_rounds
-from tests.simulation.test_restores import FILES, publish, restored, started
-from tests.simulation.test_side_histories import create, forked, names, packets
+from tests.support.simulation.expiry import no_rounds
+from tests.support.simulation.restores import FILES, publish, restored, started
+from tests.support.simulation.side_histories import create, forked, names, packets
 
 TAP = FILES[0].tap
 

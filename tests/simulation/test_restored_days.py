@@ -16,7 +16,7 @@ from hypersum.store.journal import Journal
 from tests.simulation.captures import File, file_of
 from tests.simulation.live import Followed
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_restores import FILES, GROWING, NEXT_DAY, is_whole, publish, restored, started
+from tests.support.simulation.restores import FILES, GROWING, NEXT_DAY, is_whole, publish, restored, started
 
 SHORT, LONG = (file_of(20, start_s=0, packets=count) for count in (9, 12))
 

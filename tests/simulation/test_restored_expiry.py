@@ -10,11 +10,12 @@ from hypersum.control.restore.merge_histories import _Version
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_absent_witnesses import override, start
-from tests.simulation.test_old_catalogs import image_of, stop
-from tests.simulation.test_restored_matrices import no_rounds, publish_and_expire
-from tests.simulation.test_restores import FILES, publish
-from tests.simulation.test_side_histories import forked, packets
+from tests.support.simulation.days import is_sound
+from tests.support.simulation.expiry import no_rounds, publish_and_expire
+from tests.support.simulation.old_catalogs import image_of, stop
+from tests.support.simulation.restores import FILES, publish
+from tests.support.simulation.side_histories import forked, packets
+from tests.support.simulation.witnesses import override, start
 
 
 async def parted_after_an_expiry():
@@ -26,13 +27,6 @@ async def parted_after_an_expiry():
         cluster.disks[fork.new[0]].blobs |= {name: own[name] for name in own if name.startswith(DAY)}
     await publish(cluster, FILES[1:2], DAY)
     return cluster, fork
-
-
-async def is_sound(cluster, expected):
-    assert await packets(cluster) == expected
-    await asyncio.sleep(60)
-    status = await cluster.ask(api.GetStatus())
-    assert not any(usage.lost for usage in status.usage) and not status.days[0].doubtful
 
 
 def test_an_expiry_from_before_they_parted_makes_no_matrix_irreplaceable():

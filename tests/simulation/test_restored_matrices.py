@@ -8,7 +8,6 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control.rounds.runner import Runner
 from hypersum.control.upkeep import expiry
 from hypersum.errors import HypersumError, Stale, Unavailable
 from hypersum.plan.day import Share
@@ -17,34 +16,12 @@ from hypersum.store import layout
 from hypersum.store.blob_names import owner_of
 from tests.simulation.captures import File
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_absent_witnesses import holding, override
-from tests.simulation.test_lost_data import lose
-from tests.simulation.test_membership import coordinators
-from tests.simulation.test_restores import FILES, publish, restored, started
-from tests.simulation.test_side_histories import LONG, forked, packets
-
-
-def no_rounds():
-    return patch.object(Runner, "run", side_effect=Unavailable("its nodes are busy"))
-
-
-def give_the_running_nodes_the_matrix(cluster):
-    """Captures go only once their matrix has its copies, and no stopped node is given up on here."""
-    running = [cluster.disks[m] for m in cluster.members if not cluster.host(m).process.dead]
-    blobs = {name: data for disk in running for name, data in disk.blobs.items() if name.startswith(DAY)}
-    for disk in running:
-        disk.swap(blobs | disk.blobs)
-
-
-async def publish_and_expire(cluster, files):
-    for file in files:
-        await cluster.send(file)
-    await packets(cluster)
-    uploads = [one.record.segment.upload for one in await cluster.ask(api.ListReceipts(DAY)) if one.stored]
-    give_the_running_nodes_the_matrix(cluster)
-    await cluster.ask(api.Delete(DAY, captures_only=True))
-    await asyncio.sleep(60)
-    return uploads
+from tests.support.simulation.expiry import no_rounds, publish_and_expire
+from tests.support.simulation.links import coordinators
+from tests.support.simulation.lost_data import lose
+from tests.support.simulation.restores import FILES, publish, restored, started
+from tests.support.simulation.side_histories import LONG, forked, packets
+from tests.support.simulation.witnesses import holding, override
 
 
 @pytest.mark.parametrize("true_files", [0, 1])

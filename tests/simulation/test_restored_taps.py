@@ -6,7 +6,7 @@ import pytest
 
 from hypersum.protocol import api
 from tests.simulation.loop import simulate
-from tests.simulation.test_side_histories import forked
+from tests.support.simulation.side_histories import forked
 
 ADD, REMOVE = api.SetTap("west", True), api.SetTap("west", False)
 

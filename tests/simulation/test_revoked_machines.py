@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from hypersum.control.calls.admin import Admin
 from hypersum.control.restore.restored_tokens import machines_shut_out
-from hypersum.control.state import events
 from hypersum.control.state.tables import FORMER_KEYS, MEMBERS, under
 from hypersum.plan import records
 from hypersum.protocol import api
@@ -17,17 +16,11 @@ from hypersum.protocol.view import Grant
 from hypersum.protocol.witness import Witness
 from hypersum.store.blob_names import JOURNAL
 from tests.simulation.loop import simulate
-from tests.simulation.test_absent_witnesses import lose_catalog, override, start
-from tests.simulation.test_old_catalogs import image_of, stop
-from tests.simulation.test_restores import started
-from tests.simulation.test_side_histories import create, forked
-
-
-async def revoke(cluster):
-    """Leave the record of `cluster revoke`, which itself needs enrolled nodes."""
-    term = cluster.host(await cluster.coordinator()).node.election.coordinator.term
-    term.handle(events.TokenMade(Grant(api.Token.revoking("stolen", 7), bytes(32))))
-    await create(cluster, "ana")  # It returns once both are in the journal.
+from tests.support.simulation.old_catalogs import image_of, stop
+from tests.support.simulation.restores import started
+from tests.support.simulation.revoking import is_shut_out, revoke
+from tests.support.simulation.side_histories import create, forked
+from tests.support.simulation.witnesses import lose_catalog, override, start
 
 
 async def record(admin, call):
@@ -39,11 +32,6 @@ async def lose_it(cluster):
     await stop(cluster, cluster.members, 5)
     lose_catalog(cluster)
     await start(cluster, cluster.members)
-
-
-async def is_shut_out(cluster):
-    await asyncio.sleep(3)
-    return all(cluster.host(one).node.follower.revoked_s == {"stolen": 7} for one in cluster.members)
 
 
 def test_a_revocation_outlasts_the_catalog_and_its_own_record_in_the_journal():

@@ -7,9 +7,9 @@ import pytest
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_absent_witnesses import refusal, start
-from tests.simulation.test_old_catalogs import image_of, stop
-from tests.simulation.test_restores import FILES, publish, started
+from tests.support.simulation.old_catalogs import image_of, stop
+from tests.support.simulation.restores import FILES, publish, started
+from tests.support.simulation.witnesses import refusal, start
 
 
 async def power_cut():

@@ -1,7 +1,6 @@
 """A catalog that went backwards has served for a while. A restore has all that either history answered."""
 
 import asyncio
-from contextlib import contextmanager
 from unittest.mock import patch
 
 import pytest
@@ -15,80 +14,29 @@ from hypersum.errors import Busy, Denied, Unavailable
 from hypersum.node.storage import Storage
 from hypersum.plan import records
 from hypersum.plan.changes import Changes
-from hypersum.plan.day import KEPT_WITHDRAWALS, Day
+from hypersum.plan.day import KEPT_WITHDRAWALS
 from hypersum.protocol import api
-from hypersum.protocol.messages import FoundCatalog
 from hypersum.protocol.view import Grant, Tokens
 from hypersum.protocol.witness import Lineage, Witness
 from hypersum.store.blob_names import JOURNAL
 from hypersum.store.journal import Batch
 from tests.simulation.captures import file_of, spliced
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.test_absent_witnesses import holding, lose_catalog, override, refusal, start
-from tests.simulation.test_old_catalogs import ask_at, image_of, stop
-from tests.simulation.test_restores import FILES, publish, restored, started
+from tests.support.simulation.old_catalogs import ask_at, stop
+from tests.support.simulation.restores import FILES, publish, restored, started
+from tests.support.simulation.side_histories import (
+    LONG,
+    as_release_0_5,
+    create,
+    forked,
+    names,
+    packets,
+    secret,
+)
+from tests.support.simulation.witnesses import holding, lose_catalog, override, refusal, start
 
-LONG = file_of(30, start_s=0, packets=300, cells=5)
 FORK = spliced(LONG, 150, file_of(31, start_s=0, packets=200, cells=5))
 SIGN, WITHDRAW = api.SignOff(FILES[0].tap, DAY), api.WithdrawSignOff(FILES[0].tap, DAY)
-
-
-def secret(name):
-    return name.ljust(32, "-")
-
-
-async def create(cluster, name, role="read"):
-    await cluster.ask(api.CreateToken(name, secret(name), role))
-
-
-async def names(cluster):
-    return [token.name for token in await cluster.ask(api.ListTokens())]
-
-
-class Fork:
-    """Five of nine nodes go back to this moment, after the other four have kept the true history."""
-
-    def __init__(self, cluster):
-        self.cluster, self.old, self.new = cluster, cluster.members[:5], cluster.members[5:]
-
-    async def true_history(self, shared=(), *calls):
-        """The `shared` files are first published without the four, so that both histories can read them."""
-        if shared:
-            spare = self.old[3:]  # Without them the first, which is in both histories, gets a copy.
-            await stop(self.cluster, [*spare, *self.new], 15)
-            await publish(self.cluster, shared, DAY)
-            await asyncio.sleep(6)
-            await start(self.cluster, spare)
-        for call in calls:
-            await self.cluster.ask(call)
-        await asyncio.sleep(6)
-        self.go_back = image_of(self.cluster, *self.old)
-        if shared:
-            await start(self.cluster, self.new)
-        await stop(self.cluster, self.old[1:], 10)
-        self.cluster.host(self.old[0]).node.election.coordinator.journal.mend()  # Onto the four.
-        await asyncio.sleep(6)
-
-    async def side_history(self, *, founded=False):
-        await asyncio.sleep(2)  # The labels then know of later commits than the journal does.
-        await stop(self.cluster, [self.old[0], *self.new], 5)
-        lose_catalog(self.cluster, self.old) if founded else self.go_back()
-        await start(self.cluster, self.old)
-        await self.cluster.ask(FoundCatalog())
-
-    async def halt(self):
-        await start(self.cluster, self.new)
-        assert "gone backwards" in (await self.cluster.ask(api.GetStatus())).halted
-
-    async def restore(self, **options):
-        await self.halt()
-        await self.cluster.ask(api.Restore(without=5, **options))
-
-
-async def forked(files=()):
-    cluster = await started("abc" * 3, files, give_up_node_s=10**6)
-    cluster.judge.require = lambda *_: None  # It knows of only one history.
-    return cluster, Fork(cluster)
 
 
 async def withdrawn_and_signed_again(*withdrawals):
@@ -110,14 +58,6 @@ async def upgrade(fork):
 
 async def is_signed(cluster):
     return (await cluster.ask(api.GetDay(DAY))).signed_off == (SIGN.tap,)
-
-
-async def packets(cluster):
-    async with asyncio.timeout(120):
-        goal = await cluster.ask(api.Publish(DAY))
-        while not goal.is_reached(status := await cluster.ask(api.GetDay(DAY, goal))):
-            pass
-    return status.included_packets
 
 
 @pytest.mark.parametrize("unreadable_s", [15, 60])
@@ -364,16 +304,6 @@ def test_a_withdrawal_outweighs_only_a_sign_off_that_did_not_follow_it(again, mo
         assert await is_signed(cluster) != again
 
     simulate(scenario(), 0)
-
-
-@contextmanager
-def as_release_0_5():
-    withdrawn = Day.withdrawn
-    with (
-        patch.multiple("hypersum.control.restore.first_token", FIRST_TOKEN="nothing", UPGRADED="none"),
-        patch.object(Day, "withdrawn", lambda *given: replace(withdrawn(*given), withdrawal_ids=())),
-    ):
-        yield
 
 
 @pytest.mark.parametrize("again", [False, True])

@@ -10,7 +10,7 @@ from hypersum.store.etcd import EtcdCatalog, Gateway
 from tests.placement.site import run
 from tests.simulation.loop import simulate
 from tests.simulation.network import MemoryCatalog
-from tests.simulation.test_one_way_links import coordinators, started
+from tests.support.simulation.links import coordinators, started
 
 
 def slow_commits():

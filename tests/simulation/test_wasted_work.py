@@ -20,7 +20,7 @@ from hypersum.protocol.messages import Admit, AskAll, Forward, Heartbeat
 from hypersum.protocol.uploads import LEASE_S, OpenUpload
 from hypersum.store.journal import PATIENCE_S
 from tests.simulation.loop import simulate
-from tests.simulation.test_backlogs import Site, in_backlog, with_one_file
+from tests.support.simulation.backlogs import Site, in_backlog, with_one_file
 
 
 def test_a_begun_upload_keeps_its_lease_however_many_new_ones_wait():

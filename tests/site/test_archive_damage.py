@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.analysis.measured import as_kind, lack_of
-from hypersum.analysis.query.verify import verify
 from hypersum.archive.objects import FolderObjects
 from hypersum.archive.reading import Archive
 from hypersum.archive.taking_back import take_days_back
@@ -19,17 +18,13 @@ from hypersum.plan.pages import tiles_of
 from hypersum.protocol import api
 from tests.capture.forms import bulk, bulk_cells
 from tests.client.commands import Traffic, cells_of, wait_for
-from tests.site.archives import Site, is_sound, view
+from tests.site.archives import Site, is_sound
+from tests.support.site.archive_damage import bytes_in, lose, tile_blobs
 
 
 @pytest.fixture(scope="module")
 def site(start_module_cluster):
     return Site(start_module_cluster)
-
-
-def tile_blobs(site, day):
-    lists = map(site.client.part, site.client.manifest(day).tile_lists())
-    return {ref.blob for data in lists for tile in tiles_of(data) for ref in tile.refs}
 
 
 def tile_of(place, day):
@@ -122,12 +117,6 @@ def test_a_day_with_a_lost_tile_is_mended_and_keeps_its_late_file(site, tmp_path
     assert cells_of(site.store, day) == cells + late.cells() and is_sound(site.store, day)
 
 
-def lose(site, day, blobs):
-    assert blobs
-    site.restart(lambda folder: [path.unlink() for blob in blobs for path in folder.rglob(blob)])
-    wait_for(lambda: any(one.is_lost for one in site.call(api.ListVersions()) if one.day == day), "the loss")
-
-
 @pytest.mark.parametrize(("day", "came_back"), [("2026-04-11", False), ("2026-04-12", True)])
 def test_a_later_version_is_mended_with_the_tiles_of_an_earlier_one(site, tmp_path, day, came_back):
     seconds, sources = start_s(day) + np.r_[np.zeros(200_000, int), 80_000, 80_001], np.arange(200_002)
@@ -182,11 +171,6 @@ def test_a_day_that_came_back_and_gained_a_file_is_mended_if_it_loses_a_list_of_
 def blobs_of_bytes(site, day):
     lists = map(site.client.part, as_kind(site.client, site.client.manifest(day), Kind.BYTES).tile_lists())
     return {ref.blob for data in lists for tile in tiles_of(data) for ref in tile.refs}
-
-
-def bytes_in(place, day):
-    report = verify(view(place, day), day)
-    return report.ok and report.bytes
 
 
 def test_an_archive_keeps_the_bytes_that_the_cluster_gives_up(site, tmp_path):

@@ -14,11 +14,11 @@ from hypersum.periods import day_of, start_s
 from hypersum.protocol import api
 from tests.capture import wire
 from tests.client.commands import Traffic, cells_of, run, wait_for, write
-from tests.client.test_live import Tap
-from tests.client.test_overlaps import HOUR_US
-from tests.client.test_shared_packets import NOON_US, link
 from tests.cluster.plain import reply_to
 from tests.site.archives import Site, is_sound
+from tests.support.client.links import NOON_US, link
+from tests.support.client.live import Tap
+from tests.support.client.overlaps import HOUR_US
 
 OLD, FIRST, SECOND = "2026-01-01", "2026-03-01", "2026-03-02"
 

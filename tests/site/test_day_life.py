@@ -23,7 +23,7 @@ from hypersum.protocol import api
 from tests.client.commands import Traffic, cells_of, run
 from tests.ops.days import end
 from tests.site.archives import Site, is_sound, view
-from tests.site.test_archive_damage import lose, tile_blobs
+from tests.support.site.archive_damage import lose, tile_blobs
 
 DAY, TAPS, STEPS = "2026-08-01", ("tap0", "tap1"), 45
 

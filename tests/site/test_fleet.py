@@ -17,7 +17,7 @@ from hypersum.protocol import api
 from tests.client.commands import Traffic, run, wait_for, write
 from tests.cluster.plain import coordinators_metrics
 from tests.ops.days import connect, end
-from tests.ops.test_access import ask
+from tests.support.ops.routes import ask
 
 
 @pytest.mark.usefixtures("today")

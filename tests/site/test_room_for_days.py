@@ -15,7 +15,7 @@ from hypersum.protocol import api
 from tests.capture.forms import bulk
 from tests.client.commands import cells_of, wait_for
 from tests.site.archives import Site
-from tests.site.test_archive_damage import lose, tile_blobs
+from tests.support.site.archive_damage import lose, tile_blobs
 
 LARGE, SMALL = "2026-08-01", "2026-08-02"
 

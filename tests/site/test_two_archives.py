@@ -11,7 +11,7 @@ from hypersum.errors import HypersumError
 from hypersum.protocol import api
 from tests.client.commands import cells_of
 from tests.site.archives import Site, view
-from tests.site.test_archive_damage import bytes_in
+from tests.support.site.archive_damage import bytes_in
 
 NUMBERS = itertools.count(1)
 

@@ -18,9 +18,9 @@ from hypersum.protocol.listing import Listed
 from hypersum.store.blobs import Blobs
 from hypersum.store.payload import TRAILER_BYTES
 from tests.capture.counting import count_pieces
-from tests.capture.test_handover import zstd
 from tests.client.commands import cells_of
-from tests.upload.test_cluster import capture, files
+from tests.support.capture.decoding import zstd
+from tests.support.upload.captures import capture, files
 
 pytestmark = pytest.mark.usefixtures("small_pieces")
 

@@ -10,7 +10,6 @@ from itertools import combinations
 from pathlib import Path
 from unittest.mock import MagicMock
 
-import numpy as np
 import pytest
 import zstandard
 from msgspec.structs import replace
@@ -20,15 +19,14 @@ from hypersum.client.upload import driver, machine, parity_choice, resuming, tur
 from hypersum.client.upload.machine import Spreading
 from hypersum.client.upload.parity_choice import Delegation
 from hypersum.errors import Busy, Corrupt, HypersumError, NotFound, Refused, Unavailable
-from hypersum.periods import start_s
 from hypersum.protocol import api, cutting
 from hypersum.protocol.uploads import DropUpload
 from tests.capture import forms
 from tests.client.commands import Traffic, cells_of, wait_for
 from tests.cluster.plain import reply_to
+from tests.support.upload.captures import PACKETS, capture, files, published, saved
 
 pytestmark = pytest.mark.usefixtures("small_pieces")
-PACKETS = 150_000
 FORMS = {
     "plain": bytes,
     "gzip": gzip.compress,
@@ -36,28 +34,6 @@ FORMS = {
     "zstd frames": lambda data: forms.members(zstandard.compress, data, 100_001),
     "xz": lambda data: lzma.compress(data, preset=0),
 }
-
-
-def capture(day, packets=PACKETS):
-    """Return a pcap over three hours, and its cells."""
-    rng = np.random.default_rng(start_s(day))
-    seconds = start_s(day) + np.sort(rng.integers(3 * 3600, size=packets))
-    sources = rng.integers(2**32, size=2000)[rng.integers(2000, size=packets)]
-    return forms.bulk(seconds, sources), forms.bulk_cells(seconds, sources)
-
-
-def saved(tmp_path, data):
-    (path := tmp_path / "file").write_bytes(data)
-    return path
-
-
-def published(cluster, client, day):
-    client.publish(day, 120)
-    return cells_of(cluster.client_file, day)
-
-
-def files(cluster, blob):
-    return [path for node in cluster.nodes for path in Path(node.dir, "blobs").glob(blob)]
 
 
 @contextmanager

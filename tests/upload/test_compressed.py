@@ -14,7 +14,7 @@ from hypersum.client.send.compressed import Compressed
 from hypersum.client.upload import exchange, machine, resuming
 from hypersum.client.upload.bodies import InMemory, shard_chunks
 from hypersum.client.upload.machine import Spreading
-from tests.upload.test_cluster import PACKETS, capture, published, saved
+from tests.support.upload.captures import PACKETS, capture, published, saved
 
 
 @pytest.fixture(autouse=True)
