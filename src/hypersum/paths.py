@@ -1,12 +1,57 @@
-"""Follows links without leaving a container. `resolve()` reads every /proc/PID/root as the host's own /."""
+"""Questions about paths that the standard library answers wrongly for us.
+
+`exists` and its kin say no only if nothing is there, and raise if they can't tell. Those of `os.path`, and
+from Python 3.14 those of `Path`, take a forbidden or failing disk for an empty one. So do `glob` and `walk`.
+
+`real_path` follows links without leaving a container. `resolve()` reads every /proc/PID/root as the host's /.
+"""
 
 import errno
 import os
 import re
+import stat
 from contextlib import suppress
+from fnmatch import fnmatchcase
 from pathlib import Path
 
 _MOST_LINKS = 40  # As in the kernel.
+ABSENT = (FileNotFoundError, NotADirectoryError)  # The only errors which mean that nothing is there.
+
+
+def stat_of(path: Path, *, follow_links: bool = True) -> os.stat_result | None:
+    """Return the status of what is at the path, or None if nothing is."""
+    try:
+        return path.stat(follow_symlinks=follow_links)
+    except ABSENT:
+        return None
+
+
+def exists(path: Path, *, follow_links: bool = True) -> bool:
+    """Whether anything is at the path. A link to nothing counts only if links aren't followed."""
+    return stat_of(path, follow_links=follow_links) is not None
+
+
+def is_dir(path: Path) -> bool:
+    """Whether the path is a folder, or a link to one."""
+    return (found := stat_of(path)) is not None and stat.S_ISDIR(found.st_mode)
+
+
+def is_file(path: Path) -> bool:
+    """Whether the path is a regular file, or a link to one."""
+    return (found := stat_of(path)) is not None and stat.S_ISREG(found.st_mode)
+
+
+def is_link(path: Path) -> bool:
+    """Whether the path is a symbolic link, wherever it leads."""
+    return (found := stat_of(path, follow_links=False)) is not None and stat.S_ISLNK(found.st_mode)
+
+
+def listed(folder: Path, pattern: str = "*") -> list[Path]:
+    """Return a folder's entries that match a shell pattern, hidden ones too, or none if it is absent."""
+    try:
+        return [path for path in folder.iterdir() if fnmatchcase(path.name, pattern)]
+    except ABSENT:
+        return []
 
 
 def absolute(path: Path) -> Path:
