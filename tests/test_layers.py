@@ -11,7 +11,7 @@ import hypersum
 ROOT = Path(hypersum.__file__).parent
 REPOSITORY = Path(__file__).parent.parent
 LAYERS = [
-    *("errors", "forks", "paths", "periods", "native", "matrix", "capture", "plan", "store", "work"),
+    *("errors", "paths", "forks", "periods", "native", "matrix", "capture", "plan", "store", "work"),
     *("protocol", "client", "archive"),
     *("node", "etcd", "control", "format1", "server", "deploy"),
     *("analysis", "build", "generate", "console", "__init__", "cli", "__main__"),

@@ -21,7 +21,7 @@ from hypersum.capture.census import COUNTING_RULE, MEASURES, ONLY_PACKETS, Kind
 from hypersum.capture.files import chunks_of, find_captures
 from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Refused, Unavailable
 from hypersum.matrix.cells import reuse_memory
-from hypersum.paths import absolute, real_path
+from hypersum.paths import absolute, exists, is_dir, is_file, real_path
 from hypersum.plan.bands import Band, Shape, Worker
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo, Measured
@@ -123,7 +123,7 @@ def delete(out: Path, first: str, last: str, *, dry_run: bool = False) -> dict[s
 
 
 def _require_folder(out: Path) -> None:
-    if _is_a_clusters(out) or not (out / CATALOG_FILE).exists():
+    if _is_a_clusters(out) or not exists(out / CATALOG_FILE):
         raise NotFound(f"{out} is no folder made by `build`: name one, or a cluster's client.toml")
 
 
@@ -137,11 +137,11 @@ def _locked(out: Path) -> Iterator[None]:
 def _is_a_clusters(out: Path) -> bool:
     """A node's blobs would be swept away as garbage, and a cluster's catalog would name ours."""
     # A cluster keeps the two apart. `build` makes the blobs' folder, then the catalog, then blobs.
-    return not (out / "blobs").is_dir() if (out / CATALOG_FILE).exists() else bool(Blobs(out).folders())
+    return not is_dir(out / "blobs") if exists(out / CATALOG_FILE) else bool(Blobs(out).folders())
 
 
 def _is_an_archive(out: Path) -> bool:
-    if not (out / "versions").is_dir():  # The import takes long, for a small build.
+    if not is_dir(out / "versions"):  # The import takes long, for a small build.
         return False
     from hypersum.archive.reading import has_entries
 
@@ -158,13 +158,16 @@ def _is_stored_in(path: Path, out: Path) -> bool:
 
 def _is_small(captures: Sequence[Path], out: Path) -> bool:
     """Whether the work would be over before worker processes had started."""
-    if (out / CATALOG_FILE).exists() or len(captures) > SMALL_FILES:
+    if exists(out / CATALOG_FILE) or len(captures) > SMALL_FILES:
         return False
     return all(_is_file(path) and _size(path) < SMALL_BYTES for path in captures)
 
 
 def _is_file(path: Path) -> bool:
-    return path != STDIN and os.path.isfile(path)  # noqa: PTH113 (on a dead mount, pathlib's would raise)
+    try:
+        return path != STDIN and is_file(path)
+    except OSError:
+        return False  # Reading it will say why.
 
 
 def _size(path: Path) -> int:
@@ -428,7 +431,7 @@ class _Builder:
         return await lead(self.crew, band, lambda _, order: self.crew.perform(order))
 
     def _has(self, leaf: Ref) -> bool:
-        return self.crew.blobs.path(leaf.blob).exists()
+        return exists(self.crew.blobs.path(leaf.blob))
 
     def _workers(self) -> list[Worker]:
         return [Worker(HERE, self.jobs)]

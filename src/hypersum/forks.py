@@ -14,6 +14,7 @@ from typing import Any, Generic, NoReturn, TypeVar
 from weakref import WeakKeyDictionary, finalize
 
 from hypersum.errors import HypersumError
+from hypersum.paths import exists
 
 T = TypeVar("T")
 
@@ -113,7 +114,7 @@ def _before_fork() -> None:
     with suppress(IndexError):
         while True:
             task = Path(f"/proc/self/task/{_ended.pop()}")
-            while task.exists() and time.monotonic() < deadline_s:
+            while exists(task) and time.monotonic() < deadline_s:
                 time.sleep(0.001)
     _fork.is_during_a_call = _is_another_thread_in_a_call()
 

@@ -15,15 +15,21 @@ from fnmatch import fnmatchcase
 from pathlib import Path
 
 _MOST_LINKS = 40  # As in the kernel.
-ABSENT = (FileNotFoundError, NotADirectoryError)  # The only errors which mean that nothing is there.
+_PATH_BYTES = 4096  # The same.
+ABSENT = (FileNotFoundError, NotADirectoryError)  # The errors which mean that nothing is there.
 
 
 def stat_of(path: Path, *, follow_links: bool = True) -> os.stat_result | None:
     """Return the status of what is at the path, or None if nothing is."""
     try:
         return path.stat(follow_symlinks=follow_links)
-    except ABSENT:
+    except (*ABSENT, ValueError):  # No name has a NUL.
         return None
+    except OSError as error:
+        # No file has a name that is too long, but one may lie at the end of a path that is.
+        if error.errno == errno.ENAMETOOLONG and len(os.fsencode(path)) < _PATH_BYTES:
+            return None
+        raise
 
 
 def exists(path: Path, *, follow_links: bool = True) -> bool:
@@ -99,7 +105,7 @@ def _mount_of(path: Path) -> list[str]:
 def for_sqlite(path: Path) -> Path:
     """Return the path, unless SQLite would open another file, since it follows links as `resolve()` does."""
     folder = real_path(path).parent
-    if folder != (taken := folder.resolve()) and not (taken.exists() and taken.samefile(folder)):
+    if folder != (taken := folder.resolve()) and not (exists(taken) and taken.samefile(folder)):
         raise OSError(errno.EXDEV, "SQLite can't open a file in a container from outside: run this inside")
     return path
 

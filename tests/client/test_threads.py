@@ -2,7 +2,6 @@
 
 import itertools
 import threading
-from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -28,7 +27,7 @@ def test_many_uploads_share_a_few_threads(cluster, monkeypatch):
 
 def test_a_thread_that_ends_looks_at_no_other(monkeypatch):
     looks = []
-    monkeypatch.setattr(Path, "exists", lambda path: looks.append(path) or True)
+    monkeypatch.setattr(forks, "exists", lambda path: looks.append(path) or True)
     for _ in range(300):
         (thread := threading.Thread(target=forks.await_this_thread)).start()
         thread.join()

@@ -25,7 +25,7 @@ from hypersum.analysis.sites import LOCAL_WORKERS, Here, perform_here
 from hypersum.errors import HypersumError, from_status
 from hypersum.forks import per_process
 from hypersum.matrix.cells import reuse_memory
-from hypersum.paths import absolute
+from hypersum.paths import absolute, exists
 from hypersum.store.folder import CATALOG_FILE, Folder
 from hypersum.store.source import Source
 
@@ -111,7 +111,7 @@ class ParallelFolder(Folder, Parallel):
 
 
 def _open(root: Path) -> Source:
-    if (root / CATALOG_FILE).exists():
+    if exists(root / CATALOG_FILE):
         return Folder(root)
     from hypersum.archive.reading import Archive
 

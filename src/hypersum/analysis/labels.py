@@ -22,6 +22,7 @@ from hypersum.analysis.notation import (
     range_text,
 )
 from hypersum.errors import HypersumError
+from hypersum.paths import is_file
 
 # The fields of a report that hold an address, and those that their labels get.
 LABEL_FIELDS = {"address": "label", "src": "src_label", "dst": "dst_label", "peer": "peer_label"}
@@ -242,7 +243,7 @@ def _describe(record: Any, only: str | None = None) -> str:
 
 
 def _is_database(path: Path) -> bool:
-    if not path.is_file():  # A pipe can be read only once.
+    if not is_file(path):  # A pipe can be read only once.
         return False
     with path.open("rb") as file:
         file.seek(max(path.stat().st_size - _MAXMIND_TAIL_BYTES, 0))

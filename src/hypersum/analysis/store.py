@@ -3,23 +3,24 @@
 from pathlib import Path
 
 from hypersum.errors import NotFound
+from hypersum.paths import exists, is_dir
 from hypersum.store.source import Source
 
 
 def open_source(path: str | Path) -> Source:
     """Open a folder made by `build`, an archive, or the cluster that a client file describes."""
     path = Path(path)
-    if path.is_dir() or not path.exists():
+    if is_dir(path) or not exists(path):
         from hypersum.analysis.folder_workers import ParallelFolder
         from hypersum.store.folder import CATALOG_FILE
 
-        if not (path / CATALOG_FILE).exists():
+        if not exists(path / CATALOG_FILE):
             from hypersum.analysis.archived import ParallelArchive
             from hypersum.archive.reading import is_archive
 
             if is_archive(path):
                 return ParallelArchive(path)
-        if not path.exists():
+        if not exists(path):
             raise NotFound(
                 f"{path}: no such store: name a client.toml, a folder made by `build`, or an archive"
             )

@@ -22,6 +22,7 @@ from hypersum.cli.common import (
     require_folder_for,
 )
 from hypersum.errors import Denied, HypersumError, Unavailable
+from hypersum.paths import exists
 
 if TYPE_CHECKING:
     from hypersum.deploy.local import LocalCluster
@@ -254,7 +255,7 @@ def backup(
     require_folder_for(out)
     with connect(store) as cluster:
         if halted := cluster.call(api.GetStatus()).halted:
-            fate = "is kept" if out.exists() else "is not written"
+            fate = "is kept" if exists(out) else "is not written"
             raise HypersumError(f"{out}: {fate}, since the catalog is halted: {halted}")
         records = cluster.call(api.Backup())
         backups.write(out, records, cluster.config.ca_certificate)

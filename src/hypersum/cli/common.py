@@ -13,6 +13,7 @@ import msgspec
 import typer
 
 from hypersum.errors import HypersumError
+from hypersum.paths import is_dir
 
 if TYPE_CHECKING:
     from hypersum.analysis.caveats import Caveat
@@ -45,7 +46,7 @@ def connect(store: Path, patience_s: float = math.inf) -> "Cluster":
 
 def require_folder_for(path: Path) -> None:
     """The error from writing would name a temporary file."""
-    if not path.parent.is_dir():
+    if not is_dir(path.parent):
         raise HypersumError(f"{path}: the folder {path.parent} doesn't exist: make it first")
 
 

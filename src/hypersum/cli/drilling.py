@@ -7,6 +7,7 @@ import typer
 from hypersum.cli.common import Json, count_text, note, output_path, print_columns, print_json_list
 from hypersum.cli.selection import SUM_OPTIONS, Choice, LabelFiles, open_labels, selects
 from hypersum.errors import NotFound
+from hypersum.paths import is_file
 
 Protocols = Annotated[
     list[str] | None,
@@ -81,7 +82,7 @@ def packets(
     conditions = Conditions.parse(view.asked.days, proto=proto, port=port, start=start, end=end)
     with noting(path := output_path(out), view.notes()), packet_file(path, all_taps(view)) as file:
         found = write_packets(view, file, conditions)
-        if found.missing and path and path.is_file() and path.stat().st_size:
+        if found.missing and path and is_file(path) and path.stat().st_size:
             raise NotFound(
                 f"{out} is left as it was, since some captures are gone: {found.cause}: "
                 "to have what is still kept, write to a new file"

@@ -10,6 +10,7 @@ import typer
 from hypersum.cli.common import Json, note, output_path, print_json
 from hypersum.cli.selection import ByService, Group, GroupDst, GroupSrc, WithBytes, selects
 from hypersum.errors import HypersumError
+from hypersum.paths import exists
 
 if TYPE_CHECKING:
     from hypersum.analysis.view import View
@@ -62,7 +63,7 @@ def export(
         from hypersum.analysis.export.anonymize import read_key
 
         key = read_key(anonymize)
-        if path and path.exists() and path.samefile(anonymize):
+        if path and exists(path) and path.samefile(anonymize):
             raise HypersumError(f"{out} is the key: write to another file")
     if rest := export.export(
         view, kind, path, key=key, each=each, with_bytes=with_bytes, by_service=by_service

@@ -36,7 +36,7 @@ from hypersum.cli.selection import (
     print_rows,
     selects,
 )
-from hypersum.paths import real_path
+from hypersum.paths import exists, real_path
 
 if TYPE_CHECKING:
     from hypersum.analysis.hunt.follow import Search
@@ -281,7 +281,7 @@ def _state_file(identity: object, more: object) -> Path:
         state_folder() / f"hunt-{sha256(repr(own).encode()).hexdigest()[:16]}.sqlite"
         for own in (identity, (identity, more))
     )
-    if old.exists() and not path.exists():
+    if exists(old) and not exists(path):
         with durable.writing(path, 0o600) as file:
             file.write(old.read_bytes())
     return path

@@ -24,6 +24,7 @@ from hypersum.cli.common import (
     printable,
 )
 from hypersum.errors import HypersumError
+from hypersum.paths import is_dir
 from hypersum.periods import parse_day
 
 if TYPE_CHECKING:
@@ -213,7 +214,7 @@ def publish(day: DayOrRange, store: Store, timeout_s: Timeout = 600, as_json: Js
 
 def rebuild(day: Day, store: Store, timeout_s: Timeout = 3600, as_json: Json = False) -> None:
     """Count a day's stored captures again, and publish the result as a new version."""
-    if store.is_dir():
+    if is_dir(store):
         from hypersum.build import rebuild
 
         info = rebuild(store, parse_day(day))

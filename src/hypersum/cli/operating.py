@@ -23,6 +23,7 @@ from hypersum.cli.common import (
     time_text,
 )
 from hypersum.errors import HypersumError, NotFound
+from hypersum.paths import is_dir
 from hypersum.periods import DAY_S, parse_day
 
 SALVAGE_PATIENCE_S = 600.0
@@ -165,7 +166,7 @@ def delete(
     as_json: Json = False,
 ) -> None:
     """Delete a day from a folder or a cluster. A cluster refuses while any of it is unpublished."""
-    if store.is_dir():
+    if is_dir(store):
         if captures or give_up:
             raise HypersumError(
                 f"{store} is a folder, which deletes only whole days: leave out --captures and --give-up"

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 import typer
 
 from hypersum.cli.common import Store, connect, note, print_json, print_table, told_caveats
+from hypersum.paths import is_file
 
 if TYPE_CHECKING:
     from hypersum.analysis.caveats import Caveat
@@ -118,7 +119,7 @@ class Choice:
         self, narrow: "Callable[[View, Sequence[str]], View] | None" = None, *, summed: bool = True
     ) -> "View":
         """`narrow` stands in for `View.of_taps`."""
-        if cluster := connect(self.store) if self.store.is_file() else None:
+        if cluster := connect(self.store) if is_file(self.store) else None:
             cluster.connect_early()  # While NumPy is imported.
         from msgspec.structs import replace
 

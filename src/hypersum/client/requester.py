@@ -30,6 +30,7 @@ from hypersum.errors import (
     from_status,
 )
 from hypersum.forks import per_process
+from hypersum.paths import is_dir
 from hypersum.plan.receipt import Receipt
 from hypersum.plan.stored import Ref, Stored
 from hypersum.protocol import api
@@ -69,7 +70,7 @@ class Requester:
     ) -> None:
         """Read a client file, without connecting yet. A `token` replaces the file's."""
         path = Path(client_file)
-        if path.is_dir() or str(path).startswith("s3:/"):
+        if is_dir(path) or str(path).startswith("s3:/"):
             raise HypersumError(f"{path} is a folder: this needs a cluster's client file, client.toml")
         self.config = load(path, ClientConfig)
         if token is not None:

@@ -9,6 +9,7 @@ import msgspec
 from hypersum.client.cluster import Cluster
 from hypersum.client.net.proxies import Proxies
 from hypersum.errors import HypersumError, Unavailable
+from hypersum.paths import exists
 from hypersum.protocol import api
 from hypersum.protocol.config import save_secret, to_toml
 from hypersum.protocol.tokens import new_secret
@@ -26,7 +27,7 @@ def create(
     """Return a new token's secret, and write a client file with it to `out` if that is given."""
     secret = new_secret(role)
     if out:
-        if out.exists():  # It may hold the only copy of another token.
+        if exists(out):  # It may hold the only copy of another token.
             raise HypersumError(f"{out} exists: name a new file")
         Proxies(proxies)  # It refuses a malformed address.
         config = msgspec.structs.replace(

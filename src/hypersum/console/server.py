@@ -32,6 +32,7 @@ from hypersum.console.pins import Pins, all_hours, identity, view_id
 from hypersum.console.query import FieldError, Query, in_a_pages_words, is_set, list_notes, read, taps_of
 from hypersum.console.recent import Recent
 from hypersum.errors import Denied, HypersumError
+from hypersum.paths import is_file
 from hypersum.periods import parse_day
 from hypersum.plan.manifest import Manifest
 from hypersum.store.source import Source
@@ -64,7 +65,7 @@ class Console:
         }
         self._groups: Recent[Groups] = Recent(KEPT_LOOKS)
         self.access, self._labels = Access(store), labels
-        self._followed = FollowedCluster(store) if store.is_file() else open_source(store)
+        self._followed = FollowedCluster(store) if is_file(store) else open_source(store)
         self._days: Recent[list[Day]] = Recent(KEPT_LOOKS)
         self._fillings: Recent[bytes] = Recent(KEPT_LOOKS)
         self._answers: Recent[bytes] = Recent(KEPT_ANSWERS, lambda answer: len(answer) <= KEPT_ANSWER_BYTES)

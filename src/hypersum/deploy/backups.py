@@ -12,7 +12,7 @@ from hypersum.control.restore.histories import Past
 from hypersum.control.state.machine import LINEAGE, speaks_truly
 from hypersum.control.state.tables import TAPS, TOKENS, revoked_key, under
 from hypersum.errors import Corrupt, HypersumError
-from hypersum.paths import real_path
+from hypersum.paths import exists, is_file, real_path
 from hypersum.protocol.api import Tap
 from hypersum.protocol.config import save_secret
 from hypersum.protocol.view import Grant
@@ -30,9 +30,9 @@ class BackupFile(Struct):
 
 
 def write(path: Path, records: dict[str, bytes], authority: str) -> None:
-    if path.exists() and not path.is_file():
+    if exists(path) and not is_file(path):
         raise HypersumError(f"{path}: exists, and isn't a plain file; name another")
-    if path.exists() and path.stat().st_size:
+    if exists(path) and path.stat().st_size:
         with path.open("rb") as file:  # It may be the client file, or the only copy of the cluster's key.
             if file.read(len(MAGIC)) != MAGIC:
                 raise HypersumError(f"{path}: exists, and isn't a backup; name another file")

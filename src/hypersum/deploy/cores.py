@@ -4,13 +4,15 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
+from hypersum.paths import exists
+
 _LIMIT_FILES = ("cpu.max",), ("cpu.cfs_quota_us", "cpu.cfs_period_us")  # In cgroups v2 and v1.
 
 
 def usable_cores(groups: Path = Path("/proc/self/cgroup"), root: Path = Path("/sys/fs/cgroup")) -> int:
     """Return its cores, or the least quota of its cgroup and those above it, rounded up."""
     cores = len(os.sched_getaffinity(0))
-    for line in groups.read_text().splitlines() if groups.exists() else ():
+    for line in groups.read_text().splitlines() if exists(groups) else ():
         _, controllers, own = line.split(":", 2)
         for group in Path(own), *Path(own).parents:
             for names in _LIMIT_FILES:

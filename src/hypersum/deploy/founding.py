@@ -11,6 +11,7 @@ import msgspec
 from hypersum.deploy.setup import CONFIG_FILE, UNFOUNDED_FILE
 from hypersum.errors import HypersumError, Unavailable, from_status
 from hypersum.node.transport import peer_headers, peer_route
+from hypersum.paths import exists
 from hypersum.plan import records
 from hypersum.protocol import api
 from hypersum.protocol.config import ClusterConfig, host_of, load
@@ -67,7 +68,7 @@ def found(directory: Path, timeout_s: float) -> api.ClusterStatus:
 
 def found_once(directory: Path, timeout_s: float) -> api.ClusterStatus:
     """A script that is run again after a loss must not have the cluster start afresh."""
-    if not (mark := directory / UNFOUNDED_FILE).exists():
+    if not exists(mark := directory / UNFOUNDED_FILE):
         raise HypersumError(
             f"{directory}: holds no cluster that is yet to be founded. If its catalog is lost, start every "
             "node and run `hypersum cluster restore`. For a new cluster, run `hypersum cluster init` again"

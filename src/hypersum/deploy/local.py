@@ -27,7 +27,7 @@ from hypersum.deploy.local_processes import (
 from hypersum.deploy.setup import CLIENT_FILE, CONFIG_FILE
 from hypersum.errors import HypersumError
 from hypersum.etcd import process as etcd_process
-from hypersum.paths import real_path
+from hypersum.paths import exists, real_path
 from hypersum.protocol import api
 from hypersum.protocol.config import (
     DEFAULT_CONTROL,
@@ -122,7 +122,7 @@ def up(
 
 def down(directory: Path) -> int:
     """Stop the folder's nodes, however they were started, and return how many there were."""
-    if not (directory / CONFIG_FILE).exists():
+    if not exists(directory / CONFIG_FILE):
         raise HypersumError(f"{directory}: no cluster here; give the folder that `cluster up` was given")
     running = find_nodes(directory / CONFIG_FILE)
     stop(list(running))
@@ -141,7 +141,7 @@ def read_nodes(directory: Path) -> list[LocalNode]:
 
 def read_settings(directory: Path) -> Settings:
     path = directory / CONFIG_FILE
-    return load(path, ClusterConfig).settings if path.exists() else Settings()
+    return load(path, ClusterConfig).settings if exists(path) else Settings()
 
 
 def _write_nodes(directory: Path, nodes: Sequence[LocalNode]) -> None:
@@ -167,14 +167,14 @@ def _configure(
 ) -> ClusterConfig:
     """Bring the files up to date. The list of nodes comes first, so a config always has its ports."""
     path = directory / CONFIG_FILE
-    old = load(path, ClusterConfig) if path.exists() else None
+    old = load(path, ClusterConfig) if exists(path) else None
     had = len(old.control) if old else 0
     if control_nodes and control_nodes < had:
         raise HypersumError(f"{directory}: has {had} control nodes, and their number can't be lowered")
     wanted = addresses[: control_nodes or max(had, DEFAULT_CONTROL)]
     control = [Control(str(i), address) for i, address in enumerate(wanted)]
     if old is None:
-        if (directory / "nodes").exists():
+        if exists(directory / "nodes"):
             raise HypersumError(
                 f"{path}: is missing, but nodes' data is there; put it back, or use a new folder"
             )
@@ -198,12 +198,12 @@ def _configure(
     if config.catalog == "etcd":
         etcd_process.read_version(etcd_process.find_program(config, directory))
     started = directory / STARTED_FILE
-    if not started.exists() or started.read_bytes() != to_toml(config):
+    if not exists(started) or started.read_bytes() != to_toml(config):
         if old:
             down(directory)
         save_secret(started, to_toml(config))
     _write_nodes(directory, [_describe(directory, i, addresses, config) for i in range(len(addresses))])
-    if config != old or not (directory / CLIENT_FILE).exists():
+    if config != old or not exists(directory / CLIENT_FILE):
         setup.save(directory, config, token)
     return config
 

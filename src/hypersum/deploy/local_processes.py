@@ -14,7 +14,7 @@ from itertools import chain
 from pathlib import Path
 
 from hypersum.errors import HypersumError
-from hypersum.paths import real_path
+from hypersum.paths import listed, real_path
 
 HOST = "127.0.0.1"
 # Below the ports that Linux gives to outgoing connections, which would take a stopped node's.
@@ -65,7 +65,7 @@ def spawn(command: Sequence[str], log: Path) -> int:
 
 def _live_thread(process: Path) -> Path:
     """A main thread that has ended shows no command line, though another may still wait for a disk."""
-    threads = chain([process], process.glob("task/*"))
+    threads = chain([process], listed(process / "task"))
     return next((thread for thread in threads if (thread / "cmdline").read_bytes()), process)
 
 
@@ -75,7 +75,7 @@ def find_nodes(config_path: Path) -> dict[int, Path]:
     Recorded ids aren't used: a node may have been started again since, and an id given to another program.
     """
     found = {}
-    for process in Path("/proc").glob("[0-9]*"):
+    for process in listed(Path("/proc"), "[0-9]*"):
         with contextlib.suppress(OSError, ValueError, IndexError):
             thread = _live_thread(process)
             words = os.fsdecode((thread / "cmdline").read_bytes()).split("\0")

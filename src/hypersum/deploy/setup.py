@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from hypersum.deploy import service
 from hypersum.errors import HypersumError
 from hypersum.etcd import process as etcd_process
+from hypersum.paths import exists
 from hypersum.protocol.api import Member
 from hypersum.protocol.config import (
     CONTROL_COUNTS,
@@ -69,7 +70,7 @@ def save(directory: Path, config: ClusterConfig, token: str) -> None:
 def admin_token(directory: Path, config: ClusterConfig) -> str:
     """Return the token in the admin's client file, which may have replaced the first."""
     client = directory / CLIENT_FILE
-    if client.exists():
+    if exists(client):
         return load(client, ClientConfig).token
     if config.admin_token.startswith(DIGEST):
         raise HypersumError(f"{client}: is missing; put an admin's client file there")
@@ -87,7 +88,7 @@ def init(
     settings: Settings,
 ) -> ClusterConfig:
     """Write the files for a cluster whose control nodes are `hosts`, each HOST or HOST:PORT."""
-    if (directory / CONFIG_FILE).exists():
+    if exists(directory / CONFIG_FILE):
         raise HypersumError(f"{directory}: already holds a cluster's secrets; choose another folder")
     control = _with_control((), hosts, port, etcd_client_port, etcd_peer_port)
     config = new_cluster(directory, control, "etcd", settings)

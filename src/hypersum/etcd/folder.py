@@ -9,6 +9,7 @@ import msgspec
 
 from hypersum.errors import Corrupt
 from hypersum.etcd.gate import Progress
+from hypersum.paths import exists
 from hypersum.store import durable
 from hypersum.store.catalog import seal, unseal
 
@@ -20,7 +21,7 @@ UNRECORDED = Progress("unrecorded", revision=1)  # Release 0.4.0 kept no record.
 
 def read_progress(folder: Path) -> Progress:
     # etcd makes this folder in one step, and starts afresh without it.
-    return recorded(folder) if (folder / "member/wal").exists() else Progress()
+    return recorded(folder) if exists(folder / "member/wal") else Progress()
 
 
 def recorded(folder: Path) -> Progress:
@@ -39,15 +40,15 @@ def write_progress(folder: Path, progress: Progress) -> None:
 
 def suspect(folder: Path) -> None:
     """Make way for a new folder. The present one is kept until etcd has caught up in that."""
-    if (kept := folder.with_suffix(".suspect")).exists():
+    if exists(kept := folder.with_suffix(".suspect")):
         remove(folder)  # It is an earlier try.
-    elif folder.exists():
+    elif exists(folder):
         folder.rename(kept)
 
 
 def put_back(folder: Path) -> None:
     """Undo `suspect`, if etcd didn't get as far as making a log in the new folder either."""
-    if (kept := folder.with_suffix(".suspect")).exists() and not read_progress(folder).founding:
+    if exists(kept := folder.with_suffix(".suspect")) and not read_progress(folder).founding:
         remove(folder)
         kept.rename(folder)
 
@@ -58,7 +59,7 @@ def give_up_suspect(folder: Path) -> None:
 
 def set_aside(folder: Path) -> None:
     """Keep the folder for an operator to look into, in place of the last, unless it never served."""
-    if folder.exists() and recorded(folder).revision:
+    if exists(folder) and recorded(folder).revision:
         discarded = folder.with_suffix(".discarded")
         log.warning("%s is set aside as %s", folder, discarded)
         remove(discarded)

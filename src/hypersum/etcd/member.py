@@ -25,6 +25,7 @@ from hypersum.etcd import gate, inspection, joining, onlooker, upkeep
 from hypersum.etcd import process as etcd_process
 from hypersum.etcd.gate import Advert, Progress, Reminder, Start
 from hypersum.etcd.members import ASK_S, Members, Status
+from hypersum.paths import exists
 from hypersum.protocol.config import CONTROL_COUNTS, ClusterConfig, host_of
 from hypersum.protocol.tls import Identity
 from hypersum.store.catalog import Catalog
@@ -327,7 +328,7 @@ class EtcdMember:
         So two that join together wait for each other until one of them ends.
         """
         new = any(a and a.state == "running" and not a.progress.revision for a in self._adverts[: self._me])
-        return new and not (self._folder / "member" / "wal").exists()
+        return new and not exists(self._folder / "member" / "wal")
 
     async def _count_members(self, revision: int) -> None:
         """Remove a member that a grow added, once it is drained and off, and the grow has gone no further."""

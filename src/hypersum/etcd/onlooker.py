@@ -22,6 +22,7 @@ from hypersum.etcd import gate
 from hypersum.etcd.gate import Advert, Progress, Reminder
 from hypersum.etcd.members import ADVERT_ROUTE
 from hypersum.node.transport import peer_headers
+from hypersum.paths import exists
 from hypersum.protocol.api import Member
 from hypersum.protocol.config import ClusterConfig
 from hypersum.store.etcd import Gateway, parse
@@ -56,7 +57,7 @@ async def look_on(
 
     memory = saved = Progress()
     with contextlib.suppress(OSError):
-        if await asyncio.to_thread(folder.exists):
+        if await asyncio.to_thread(exists, folder):
             memory = saved = await asyncio.to_thread(etcd_folder.recorded, folder)
     try:
         while True:

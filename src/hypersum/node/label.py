@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_hexdigest, xxh32_hexdigest
 
 from hypersum.errors import HypersumError
+from hypersum.paths import exists
 from hypersum.plan.records import Versioned
 from hypersum.protocol.view import Tokens
 from hypersum.protocol.witness import Proof, Witness
@@ -64,7 +65,7 @@ def read_label(folder: Path, cluster: str) -> Disk:
             raise HypersumError(f"{folder} has format {found}, from a newer hypersum: upgrade this one")
         disk = msgspec.json.decode(label, type=Disk)
     except (FileNotFoundError, ValueError, msgspec.DecodeError):
-        if (folder / CATALOG_FILE).exists() and Blobs(folder).folders():
+        if exists(folder / CATALOG_FILE) and Blobs(folder).folders():
             raise HypersumError(
                 f"{folder} was made by `build`, and a node would delete its matrices: "
                 "give this node another folder"

@@ -16,6 +16,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.errors import HypersumError
+from hypersum.paths import exists
 from hypersum.periods import DAY_S
 from hypersum.protocol.config import ClusterConfig, save_secret
 from hypersum.protocol.tls_names import CONTROL_NAME, key_host, plain_host
@@ -76,7 +77,7 @@ class Identity:
             context.minimum_version = ssl.TLSVersion.TLSv1_2
             context.set_ciphers(CIPHERS)
         durable.make_folder(data_dir)
-        if (config_dir / MACHINE_FILE).exists() or not self._ca_key_path.exists():
+        if exists(config_dir / MACHINE_FILE) or not exists(self._ca_key_path):
             self._take_enrolled(config_dir / MACHINE_FILE)
             return
         try:
@@ -106,7 +107,7 @@ class Identity:
         ):
             if is_wrong:
                 raise HypersumError(f"{path}: {fault}: {remedy}")
-        if self._ca_key_path.exists():
+        if exists(self._ca_key_path):
             raise HypersumError(
                 f"{self._ca_key_path}: a machine with its own key must not keep it: remove it"
             )
@@ -150,7 +151,7 @@ class Identity:
             context.load_cert_chain(self.path)
         if self._label.etcd:
             for path, data in zip((self.etcd_path, self.etcd_ca_path), self._label.etcd, strict=True):
-                if not path.exists() or path.read_bytes() != data:  # A full disk mustn't stop a restart.
+                if not exists(path) or path.read_bytes() != data:  # A full disk mustn't stop a restart.
                     save_secret(path, data)
             self.etcd_context.load_cert_chain(self.etcd_path)
             self.etcd_context.load_verify_locations(self.etcd_ca_path)

@@ -15,6 +15,7 @@ import xxhash
 
 from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.matrix.tile import slice_tile
+from hypersum.paths import exists, is_dir, is_file, listed
 from hypersum.plan.stored import CAPTURES, Ref
 from hypersum.store import durable
 from hypersum.store.blob_names import FOLDER, NAME, PARTIAL, SCRATCH, folder_of, purpose_of, section_of
@@ -33,14 +34,6 @@ from hypersum.store.room import Claim, Claims, Purpose
 
 SYNC_BYTES = 2**24
 DRAFT_SUFFIX = ".hypersum-draft"  # The root may be a folder of the user's, with drafts of their own.
-
-
-def _listed(folder: Path) -> list[Path]:
-    """Only a folder that isn't there counts as empty. `Path.glob` would hide other errors too."""
-    try:
-        return list(folder.iterdir())
-    except (FileNotFoundError, NotADirectoryError):
-        return []
 
 
 class Draft:
@@ -116,7 +109,7 @@ class Draft:
     def commit(self, name: str, *, synced: bool = True, alone: bool = True) -> None:
         path = self._blobs.path(name)
         with self._growing(0) as file, self._blobs.writing_in(path.parent):
-            replaced_bytes = path.stat().st_size if path.exists() else 0  # A repair may race with a retry.
+            replaced_bytes = path.stat().st_size if exists(path) else 0  # A repair may race with a retry.
             file.write(trailer(self.checksum))
             file.flush()
             durable.settle(file, self.path, path, alone=False) if synced else self.path.replace(path)
@@ -169,11 +162,12 @@ class Blobs:
     def prepare(self) -> None:
         """Take inventory before the first write. Only one process may write to a root."""
         # A partial was never synced, so after a power loss it would pass for damage to the disk.
-        for path in list(self.root.glob(f"drafts/*{DRAFT_SUFFIX}")):
-            path.unlink()
-        for folder in list(self.root.glob("blobs/*")):
+        with suppress(PermissionError):  # The probe finds a folder that takes no draft.
+            for path in listed(self.root / "drafts", f"*{DRAFT_SUFFIX}"):
+                path.unlink()
+        for folder in listed(self.root / "blobs"):
             with suppress(OSError):  # The survey notes a folder that can't be listed.
-                for path in *folder.glob(f"*{DRAFT_SUFFIX}"), *folder.glob(f"*-*.{PARTIAL}-*"):
+                for path in *listed(folder, f"*{DRAFT_SUFFIX}"), *listed(folder, f"*-*.{PARTIAL}-*"):
                     path.unlink()
         durable.make_folder(self.root / "drafts")
         durable.make_folder(self.root / "blobs")
@@ -185,7 +179,7 @@ class Blobs:
         return self.root / "blobs" / name
 
     def make_folder(self, folder: Path) -> None:
-        if folder not in self._folders or not folder.is_dir():  # Somebody may have removed it.
+        if folder not in self._folders or not is_dir(folder):  # Somebody may have removed it.
             durable.make_folder(folder)
             self._folders.add(folder)
 
@@ -241,7 +235,7 @@ class Blobs:
     def put_all(self, blobs: Mapping[str, bytes], purpose: Purpose) -> None:
         """Put them all durably, and sync each folder once."""
         with self.calls:
-            new = [name for name in blobs if not self.path(name).exists()]
+            new = [name for name in blobs if not exists(self.path(name))]
         for name, data in blobs.items():
             with self.draft(purpose, len(data)) as draft:
                 draft.write(data)
@@ -377,7 +371,7 @@ class Blobs:
         found = {}
         with self.calls:
             try:
-                paths = _listed(self.root / "quarantine")
+                paths = listed(self.root / "quarantine")
             except PermissionError:  # No copy there counts, so it mustn't stop the node.
                 return {}
             for path in (path for path in paths if path.match("*_*-????????????????.*")):
@@ -393,8 +387,9 @@ class Blobs:
                 self.release(name)
 
     def _is_back(self, name: str) -> bool:
-        with self.calls:
-            return os.path.isfile(self.root / "blobs" / name) and name not in self.condemned  # noqa: PTH113
+        with self.calls, suppress(OSError):  # One that can't be looked at is no copy.
+            return is_file(self.root / "blobs" / name) and name not in self.condemned
+        return False
 
     def release(self, name: str) -> None:
         """Delete a blob's quarantined copy, if it has one.
@@ -410,7 +405,7 @@ class Blobs:
                 if error.errno in PROCESS_ERRORS:
                     raise
         with self.calls, suppress(FileNotFoundError):
-            if sound and NAME.fullmatch(name) and not self.path(name).exists():
+            if sound and NAME.fullmatch(name) and not exists(self.path(name)):
                 self.make_folder(self.path(name).parent)
                 path.replace(self.path(name))
             else:
@@ -430,7 +425,7 @@ class Blobs:
                 return error.errno != errno.ENOENT
 
         with self.calls:
-            paths = (path for path in _listed(self.root / "blobs") if FOLDER.fullmatch(path.name))
+            paths = (path for path in listed(self.root / "blobs") if FOLDER.fullmatch(path.name))
             return sorted(path.name for path in paths if holds_any(path))
 
     def inventory(self, folder: str) -> dict[str, int]:

@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from hypersum.paths import listed
 from hypersum.store.calls import Calls
 from hypersum.store.room import Claim, Claims
 
@@ -60,7 +61,10 @@ class Cache:
         """Remove the cold folders, and then the longest unused until the rest take no more than this."""
         found = []
         with self.calls:
-            for folder in self.root.glob("[0-9a-f]" * 32):  # Whatever else is there is the user's.
+            folders = []
+            with suppress(OSError):  # What can't be listed can't be removed, and no answer rests on it.
+                folders = listed(self.root, "[0-9a-f]" * 32)  # Whatever else is there is the user's.
+            for folder in folders:
                 self.calls.note_progress()
                 with suppress(OSError), os.scandir(folder) as entries:
                     sizes = {entry.name: entry.stat().st_size for entry in entries}

@@ -6,6 +6,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
+from hypersum.paths import is_dir
+
 
 def sync_folder(folder: Path) -> None:
     descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
@@ -17,7 +19,7 @@ def sync_folder(folder: Path) -> None:
 
 def make_folder(folder: Path) -> None:
     """Create a folder, and any above it, so that it survives a power loss."""
-    if not folder.parent.is_dir():
+    if not is_dir(folder.parent):
         make_folder(folder.parent)
     folder.mkdir(exist_ok=True)
     # Even if it was there: another thread may have made it and not yet synced.

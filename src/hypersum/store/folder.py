@@ -6,6 +6,7 @@ from typing import BinaryIO
 from msgspec.structs import replace
 
 from hypersum.errors import NotFound
+from hypersum.paths import is_dir, is_file
 from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo, Manifest, Part, ReceiptList
@@ -35,7 +36,7 @@ def read_old_day(catalog: Path, name: str) -> tuple[format1.OldDay, list[format1
 
 class Folder:
     def __init__(self, path: Path) -> None:
-        if not (path / CATALOG_FILE).is_file() or not (path / "blobs").is_dir():
+        if not is_file(path / CATALOG_FILE) or not is_dir(path / "blobs"):
             raise NotFound(f"{path} is not a store: give a folder made by `hypersum build`, or a client.toml")
         self._catalog, self._blobs = path / CATALOG_FILE, Blobs(path)
 

@@ -18,6 +18,7 @@ from hypersum.capture.pieces import beginning, count_piece, identities
 from hypersum.capture.sample import Query
 from hypersum.capture.searching import search
 from hypersum.errors import InvariantError, NotFound, Refused
+from hypersum.paths import is_file
 from hypersum.plan.receipt import Recount, Segment
 from hypersum.plan.stored import Piece
 
@@ -54,7 +55,7 @@ def start_of(file: BinaryIO, size: int, *, owns: bool = True) -> BinaryIO:
 
 def open_original(segment: Segment) -> BinaryIO:
     """Open as much of a file as `build` read. It keeps no copy of its own."""
-    if segment.path is None or not os.path.isfile(path := Path(os.fsdecode(segment.path))):  # noqa: PTH113
+    if segment.path is None or not is_file(path := Path(os.fsdecode(segment.path))):
         raise NotFound(f"{segment.origin} is no longer where `build` read it")
     if segment.in_longer:
         return _open_beginning(path, segment)

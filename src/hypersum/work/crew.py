@@ -28,6 +28,7 @@ from hypersum.capture.pieces import count_piece
 from hypersum.capture.sample import Query
 from hypersum.capture.writers import Overwritten, State
 from hypersum.errors import HypersumError, NotFound, Refused
+from hypersum.paths import exists, is_file
 from hypersum.plan import records
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Segment
@@ -108,7 +109,7 @@ class Crew(_WorkerSite):
     async def take_old(self, receipt: OldReceipt) -> Segment:
         """Count a file of format 1 again. Raises NotFound unless it is just as it was."""
         path, census = Path(os.fsdecode(receipt.path or b"")), receipt.census
-        if not path.is_file() or await self._run(partial(_old_digest, path)) != (census.digest, census.size):
+        if not is_file(path) or await self._run(partial(_old_digest, path)) != (census.digest, census.size):
             raise NotFound(f"{receipt.name} has changed since `build` read it")
         return await self.take(FileCount(path, receipt.tap, receipt.name, self._sample_stride, 1))
 
@@ -134,7 +135,7 @@ class Crew(_WorkerSite):
             await self.identities(segment, 0, ())
         except NotFound:
             return False
-        return all(self.blobs.path(leaf.ref.blob).exists() for leaf in leaves)
+        return all(exists(self.blobs.path(leaf.ref.blob)) for leaf in leaves)
 
     async def _sync_leaves(self, pieces: Iterable[Piece]) -> None:
         blobs = sorted({leaf.ref.blob for piece in pieces for leaf in (*piece.leaves, *piece.measures)})

@@ -30,6 +30,7 @@ from hypersum.matrix.cells import Cells, concatenate
 from hypersum.matrix.index import Map, Run, grow, overlay
 from hypersum.matrix.keys import Section
 from hypersum.matrix.summary import Floors, Summary
+from hypersum.paths import is_dir
 from hypersum.plan import records
 from hypersum.plan.manifest import TileEntry
 from hypersum.plan.pages import shortened
@@ -117,7 +118,7 @@ class Indexes:
                 for tile in replaced:
                     self._cache.retire(self._folder(tile))
                 for folder, one in list(due.items()):
-                    if not (one.is_new or folder.is_dir()):
+                    if not (one.is_new or is_dir(folder)):
                         del due[folder]
                     folder.mkdir(parents=True, exist_ok=True)
 
@@ -162,7 +163,7 @@ class Indexes:
                 needed = {path, *(file.path for file in self._merge(older))}
             except (FileNotFoundError, Corrupt):
                 Claim(self._cache.claims, "cache", SIZE_RATIO * tile.size).release()
-                return path.parent.is_dir()  # Or else the tile has been replaced since.
+                return is_dir(path.parent)  # Or else the tile has been replaced since.
             for other in set(path.parent.iterdir()) - needed:
                 with suppress(FileNotFoundError, Corrupt):
                     if _open(other).head.packets >= newest.head.packets:  # Another process is further on.

@@ -40,7 +40,7 @@ from hypersum.analysis.selection import Lengths, Rollup, parse_lengths
 from hypersum.capture.formats import is_graphblas
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section, reason_text
-from hypersum.paths import real_path
+from hypersum.paths import exists, is_dir, is_link, real_path
 
 ByteOrder = Literal["numeric", "reversed"]
 
@@ -71,7 +71,7 @@ def _matrices_in(folder: Path, root: Path) -> Iterator[Path]:
         if path.name.endswith((".tar", ".grb")):
             yield path
         elif stat.S_ISLNK(mode := path.lstat().st_mode):
-            if not path.exists() or (path.is_dir() and not real_path(path).is_relative_to(real_path(root))):
+            if not exists(path) or (is_dir(path) and not real_path(path).is_relative_to(real_path(root))):
                 raise HypersumError(f"{path} leads out of this folder: name the folders that are meant")
         elif path.name != "lost+found" and stat.S_ISDIR(mode):
             yield from _matrices_in(path, root)
@@ -81,7 +81,11 @@ def _distinct_matrices(folder: Path) -> list[Path]:
     """Return one name for each: the one that has its rest file and its caveats beside it."""
 
     def rank(path: Path) -> tuple[object, ...]:
-        return *(not os.path.lexists(find(path)) for find in (rest_of, notes_of)), path.is_symlink(), path
+        return (
+            *(not exists(find(path), follow_links=False) for find in (rest_of, notes_of)),
+            is_link(path),
+            path,
+        )
 
     names = dict[tuple[int, int], Path]()
     for path in sorted(_matrices_in(folder, folder), key=rank):
@@ -156,7 +160,7 @@ class _Reader:
                 self._add_csv(find_rest(matrix, ""))
             self._rests.add(real_path(path))
             return
-        if path.is_dir():
+        if is_dir(path):
             if not (files := _distinct_matrices(path)):
                 raise HypersumError("this folder has no .tar or .grb file: for a store, use hypersum.open")
             for file in files:
@@ -177,7 +181,7 @@ class _Reader:
                 self._add_rest(path, notes)
             elif may_be_own:
                 self._unmarked.append(path)
-                if find_rest(path, "").exists():
+                if exists(find_rest(path, "")):
                     self._unproven[real_path(rest_of(path))].append(path)
         elif head.startswith(b"ustar", 257):
             self._add_tar(path)
@@ -224,7 +228,7 @@ class _Reader:
         """A file of that name may be left from another export, so the matrix's own note decides."""
         expected, digest, before = noted_rest(notes), noted_digest(notes), self._total
         rest = find_rest(path, digest)
-        if expected and not rest.exists():
+        if expected and not exists(rest):
             raise HypersumError(f"its IPv6 and unaddressed packets are in {rest.name}: put that beside it")
         if expected:
             self._add_csv(rest)

@@ -1,8 +1,5 @@
 """FILE.caveats.txt, which says what may be missing from an export whose format has no place for that."""
 
-# ruff: noqa: PTH113 (unlike pathlib's, this test doesn't raise if the name is too long)
-
-import os
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -10,6 +7,7 @@ from pathlib import Path
 from hypersum.analysis.caveats import Caveat, spans_text
 from hypersum.analysis.export.output import beside, is_stream, under_both_names, writing
 from hypersum.errors import HypersumError
+from hypersum.paths import exists, is_file
 
 SUFFIX = ".caveats.txt"
 _DETAIL = "  "  # Begins a line that only spells out the caveat above it.
@@ -37,7 +35,7 @@ def _replacing(out: Path, caveats: Sequence[Caveat]) -> Iterator[None]:
     path = notes_of(out)
     if not caveats:
         yield
-        if os.path.isfile(path):
+        if is_file(path):
             path.unlink()
         return
     if is_stream(path):
@@ -47,7 +45,7 @@ def _replacing(out: Path, caveats: Sequence[Caveat]) -> Iterator[None]:
         with writing(path, like=(out,)) as file:
             file.write(data)
 
-    before = path.read_bytes() if path.exists() else None
+    before = path.read_bytes() if exists(path) else None
     write("".join(f"{line}\n" for caveat in caveats for line in _lines(caveat)).encode())
     try:
         yield
@@ -65,7 +63,7 @@ def _lines(caveat: Caveat) -> Iterator[str]:
 
 def read_notes(export: Path) -> list[str]:
     """Return the caveats that lie beside an export, if any."""
-    return parse_notes(path.read_bytes()) if os.path.isfile(path := notes_of(export)) else []
+    return parse_notes(path.read_bytes()) if is_file(path := notes_of(export)) else []
 
 
 def parse_notes(data: bytes) -> list[str]:

@@ -1,7 +1,5 @@
 """Where a result is written. A file appears whole or not at all, and is no more readable than it was."""
 
-# ruff: noqa: PTH113, PTH114 (unlike pathlib's, these tests don't raise if the name is too long)
-
 import errno
 import os
 import shutil
@@ -11,7 +9,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
 
-from hypersum.paths import real_path
+from hypersum.paths import exists, is_file, is_link, real_path
 from hypersum.store import durable
 
 _ACL = "system.posix_acl_access"
@@ -27,7 +25,7 @@ def writing(path: Path | None, *, like: Sequence[Path] = ()) -> Iterator[BinaryI
         with path.open("wb") as file:
             yield file
     else:
-        olds = [_Rights.of(each) for each in (*like, path) if each.exists()]
+        olds = [_Rights.of(each) for each in (*like, path) if exists(each)]
         with durable.writing(real_path(path), _OWNER if olds else 0o666) as file:
             if olds:
                 _grant(file.fileno(), olds)
@@ -86,8 +84,10 @@ def beside(export: Path, suffix: str) -> Path:
     Earlier releases put it beside the link, and one that lies there is still found.
     """
     own, real = _names(export, suffix)
-    is_stale = os.path.islink(own) and is_anothers(own.readlink().name, suffix)
-    return real if os.path.lexists(real) or is_stale or not os.path.lexists(own) else own
+    is_stale = is_link(own) and is_anothers(own.readlink().name, suffix)
+    return (
+        real if exists(real, follow_links=False) or is_stale or not exists(own, follow_links=False) else own
+    )
 
 
 @contextmanager
@@ -97,11 +97,11 @@ def under_both_names(export: Path, suffix: str, *, is_wanted: bool) -> Iterator[
     Only those two names change. Whatever a link in their place leads to may be another export's.
     """
     own, real = _names(export, suffix)
-    if os.path.isfile(found := beside(export, suffix)) and (found != real or real.is_symlink()):
+    if is_file(found := beside(export, suffix)) and (found != real or is_link(real)):
         with found.open("rb") as old, durable.writing(real, _OWNER) as file:
             _grant(file.fileno(), [_Rights.of(found)])
             shutil.copyfileobj(old, file)  # A failed export must leave the old one whole.
-    elif os.path.islink(real) and not real.exists():
+    elif is_link(real) and not exists(real):
         real.unlink()
     if is_wanted and own != real:
         own.unlink(missing_ok=True)
@@ -109,15 +109,15 @@ def under_both_names(export: Path, suffix: str, *, is_wanted: bool) -> Iterator[
     try:
         yield
     finally:
-        if os.path.lexists(own) and not real.exists():
+        if exists(own, follow_links=False) and not exists(real):
             own.unlink()
 
 
 def _names(export: Path, suffix: str) -> tuple[Path, Path]:
     own = export.with_name(export.name + suffix)
-    return own, Path(f"{real_path(export)}{suffix}") if export.is_symlink() else own
+    return own, Path(f"{real_path(export)}{suffix}") if is_link(export) else own
 
 
 def is_stream(path: Path) -> bool:
     """Say whether this is a pipe or a device, such as /dev/null, which a rename would destroy."""
-    return path.exists() and not path.is_file()
+    return exists(path) and not is_file(path)

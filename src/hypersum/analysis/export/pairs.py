@@ -17,7 +17,7 @@ from typing import BinaryIO
 from hypersum.analysis.export.output import beside, is_stream, under_both_names, writing
 from hypersum.analysis.export.provenance import REST_SUFFIX
 from hypersum.errors import HypersumError
-from hypersum.paths import real_path
+from hypersum.paths import exists, listed, real_path
 from hypersum.store import durable
 
 _TOKEN_BYTES = 4
@@ -56,7 +56,7 @@ def _replacing(out: Path, *, has_rest: bool) -> Iterator[tuple[BinaryIO, BinaryI
             with suppress(FileNotFoundError):
                 rest.rename(old)
     finally:
-        if written and out.exists() and os.path.samestat(out.stat(), written):
+        if written and exists(out) and os.path.samestat(out.stat(), written):
             if has_rest:
                 new.rename(rest)
                 durable.sync_folder(rest.parent)
@@ -64,15 +64,15 @@ def _replacing(out: Path, *, has_rest: bool) -> Iterator[tuple[BinaryIO, BinaryI
                 hidden.unlink(missing_ok=True)
         else:
             new.unlink(missing_ok=True)
-            if os.path.lexists(old):
+            if exists(old, follow_links=False):
                 old.rename(rest)
 
 
 def find_rest(matrix: Path, digest: str) -> Path:
     """Return where the matrix's rest should be. One without a digest is older than any hidden new rest."""
-    if (rest := rest_of(matrix)).exists():
+    if exists(rest := rest_of(matrix)):
         return rest
-    found = filter(Path.exists, [*_hidden(real_path(rest)), Path(f"{matrix}{REST_SUFFIX}")])
+    found = filter(exists, [*_hidden(real_path(rest)), Path(f"{matrix}{REST_SUFFIX}")])
     return next(
         (own for own in found if (digest_of(own) == digest if digest else own.suffix == ".old")), rest
     )
@@ -90,4 +90,4 @@ def digest_of(path: Path) -> str:
 
 def _hidden(rest: Path) -> list[Path]:
     pattern = f"{glob.escape(durable.hidden_stem(rest))}.{'[0-9a-f]' * 2 * _TOKEN_BYTES}"
-    return [path for age in ("old", "new") for path in rest.parent.glob(f"{pattern}.{age}")]
+    return [path for age in ("old", "new") for path in listed(rest.parent, f"{pattern}.{age}")]

@@ -14,6 +14,7 @@ from hypersum.capture.evidence import APPLICATION
 from hypersum.capture.formats import MAX_SNIFF_BYTES, format_of
 from hypersum.capture.records import USUAL_SNAP_LENGTH
 from hypersum.errors import HypersumError
+from hypersum.paths import is_file
 from hypersum.store.folder import Folder
 from hypersum.store.source import Source
 
@@ -27,7 +28,7 @@ def packet_file(path: Path | None, source: Source) -> Iterator[BinaryIO]:
     ending = path.suffix.lower() if path else ""
     if ending in (".erf", ".gz", ".zst", ".xz", ".bz2", ".lz4"):
         raise HypersumError(f"{path}: packets aren't written in that form: name it FILE.pcapng or FILE.pcap")
-    if path and path.is_file() and _is_a_capture(path, source):
+    if path and is_file(path) and _is_a_capture(path, source):
         raise HypersumError(
             f"{path} is a capture, which would be lost: write to another file, or remove it first"
         )

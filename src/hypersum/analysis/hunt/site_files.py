@@ -14,6 +14,7 @@ from hypersum.analysis.hunt.site import Known, Site
 from hypersum.analysis.lists.cells import is_entries
 from hypersum.analysis.lists.reader import split_choice
 from hypersum.errors import HypersumError
+from hypersum.paths import is_file
 
 T = TypeVar("T")
 SETTLED_S = 2.0  # A file that was written since may be only half there.
@@ -31,8 +32,7 @@ class SiteFiles:
     ) -> None:
         """Take the options as a command gives them. A feed may be a file's name without its `@`."""
         feeds = [
-            f"@{item}" if Path(item[:255]).is_file() and not is_entries(item) else item
-            for item in watch or ()
+            f"@{item}" if is_file(Path(item[:255])) and not is_entries(item) else item for item in watch or ()
         ]
         self._home, self._watch = (list(map(_listed, items)) for items in (home or (), feeds))
         self._known = _Watched(known, partial(Known.read, known) if known else Known)

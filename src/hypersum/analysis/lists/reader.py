@@ -49,6 +49,7 @@ from hypersum.analysis.notation import (
     parse_range,
 )
 from hypersum.errors import HypersumError
+from hypersum.paths import exists
 
 MAX_LIST_BYTES = 128 << 20  # A feed of a million rows.
 
@@ -435,7 +436,7 @@ def _extended(word: str, joint: str, extent: str) -> str:
 def split_choice(name: str) -> tuple[str, str | None]:
     """Part `FILE:CHOICE`. A file whose own name has a colon needs no quoting."""
     file_name, colon, choice = name.rpartition(":")
-    if not colon or Path(name).expanduser().exists():
+    if not colon or exists(Path(name).expanduser()):
         return name, None
     return file_name, choice
 

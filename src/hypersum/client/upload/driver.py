@@ -146,7 +146,7 @@ class Upload:
             ack = self._drive(bookmark)
         except Exception as error:
             ran_out = isinstance(error, DiskFull) and spreading.progress.ticket and self._left_s()
-            if ran_out or not (bookmark and bookmark.exists and isinstance(error, Unavailable)):
+            if ran_out or not (bookmark and bookmark.is_saved and isinstance(error, Unavailable)):
                 self._drop(bookmark)
             if ran_out:
                 return None
@@ -263,7 +263,7 @@ class Upload:
                 raise self._failure
             if bookmark:
                 bookmark.save_if_due(spreading.progress)
-                spreading.resumable = bookmark.exists
+                spreading.resumable = bookmark.is_saved
         return spreading.ack
 
     def _may_take_long(self, job: Job) -> bool:

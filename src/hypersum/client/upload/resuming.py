@@ -24,12 +24,12 @@ class Bookmark:
         key = cluster, tap, status.st_dev, status.st_ino, size, status.st_ctime_ns, file.head, file.form
         cache = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")  # noqa: PTH111
         self._path = Path(cache, "hypersum", "uploads", sha256(repr(key).encode()).hexdigest())
-        self._due_s, self.exists = time.monotonic() + SAVE_S, False
+        self._due_s, self.is_saved = time.monotonic() + SAVE_S, False
 
     def load(self) -> Progress | None:
         with suppress(OSError, msgspec.DecodeError):
             saved = self._path.read_bytes()
-            self.exists = True
+            self.is_saved = True
             if sha256(saved[32:]).digest() == saved[:32]:
                 return msgspec.msgpack.decode(saved[32:], type=Progress)
         return None
@@ -40,15 +40,15 @@ class Bookmark:
         self._due_s, data = time.monotonic() + SAVE_S, msgspec.msgpack.encode(progress)
         with suppress(OSError):  # A tap's disk may be full or read-only.
             self._path.parent.mkdir(0o700, parents=True, exist_ok=True)
-            if not self.exists:
+            if not self.is_saved:
                 for old in self._path.parent.iterdir():
                     if old.stat().st_mtime < time.time() - KEEP_S:
                         old.unlink()
             self._path.with_suffix(".new").write_bytes(sha256(data).digest() + data)
             self._path.with_suffix(".new").replace(self._path)
-            self.exists = True
+            self.is_saved = True
 
     def remove(self) -> None:
-        if self.exists:
+        if self.is_saved:
             with suppress(OSError):
                 self._path.unlink()
