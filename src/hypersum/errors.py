@@ -14,6 +14,18 @@ class Refused(HypersumError):
     status = 422
 
 
+class Copy(Refused):
+    """All that a file would add is counted already, and its tap has one writer. So nothing waits for it."""
+
+    code = "copy"
+
+
+class CopiedAppend(Refused):
+    """All of an append's records are counted already. Send it again with what follows it in its file."""
+
+    code = "copied-append"
+
+
 class ChainEnded(Refused):
     """An append continues packets that the cluster doesn't hold. Send the file from its beginning."""
 
@@ -85,4 +97,4 @@ def from_status(status: int, message: str, code: str = "") -> HypersumError:
     final = Refused, ChainEnded, PartlyCounted, Stale, Denied, NotFound, Corrupt, InvariantError
     kinds = *final, Unavailable, Busy, DiskFull
     general = {kind.status: kind for kind in kinds}.get(status, HypersumError)
-    return (OtherTap if code == OtherTap.code else general)(message)
+    return {kind.code: kind for kind in (OtherTap, Copy, CopiedAppend)}.get(code, general)(message)

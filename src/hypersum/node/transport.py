@@ -261,7 +261,9 @@ async def outcome(work: Callable[[], Awaitable[object]]) -> bytes:
         return records.encode((200, await work()))
     except Exception as error:
         failure = as_error(error)
-        return records.encode((failure.status, str(failure)))
+        return records.encode(
+            (failure.status, (str(failure), failure.code) if failure.code else str(failure))
+        )
 
 
 async def respond(

@@ -42,7 +42,8 @@ def unwrap(reply: bytes) -> msgspec.Raw:
     """Return a padded reply's value, or raise its error."""
     status, value = msgspec.msgpack.decode(reply.lstrip(PAD + STEP), type=tuple[int, msgspec.Raw])
     if status != 200:
-        raise from_status(status, msgspec.msgpack.decode(value, type=str))
+        told = msgspec.msgpack.decode(value, type=str | tuple[str, str])  # A message, alone or with a code.
+        raise from_status(status, told) if isinstance(told, str) else from_status(status, *told)
     return value
 
 
