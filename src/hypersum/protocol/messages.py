@@ -20,7 +20,7 @@ from hypersum.protocol.uploads import Lease, OpenUpload
 from hypersum.protocol.view import Tokens
 from hypersum.protocol.witness import Proof, Witness
 
-PROTOCOL = 6
+PROTOCOL = 7
 
 
 class Echo(Struct, frozen=True):

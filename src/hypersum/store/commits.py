@@ -19,7 +19,7 @@ from hypersum.store.catalog import HEAD, MAX_COMMIT_BYTES, MAX_COMMIT_KEYS, Cata
 from hypersum.store.waiting import wait_at_most
 from hypersum.store.whole import Counts, WholeCatalog
 
-CATALOG_FORMAT = 6  # It only adds to 2 to 5, whose writers would drop the fields that they don't know.
+CATALOG_FORMAT = 7  # It only adds to 2 to 6, whose writers would drop the fields that they don't know.
 BEAT_S = 0.5  # An idle writer commits this often, to show that it is alive.
 PATIENCE_S = 6.0
 MAX_JOINED_DELETES = 100  # Each upload ends with one, and those of a close should share a commit.
