@@ -24,7 +24,7 @@ from hypersum.matrix.cells import reuse_memory
 from hypersum.paths import absolute, exists, is_dir, is_file, real_path
 from hypersum.plan.bands import Band, Shape, Worker
 from hypersum.plan.day import Day
-from hypersum.plan.manifest import DayInfo, Measured
+from hypersum.plan.manifest import MAX_WRITERS, DayInfo, Measured
 from hypersum.plan.receipt import Ack
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.sharing import Doubtful, MayRepeat
@@ -71,6 +71,7 @@ def build(
     tap: str | None = None,
     skip_refused: bool = False,
     separate: bool = False,
+    writers: int | None = None,
     packets_only: bool = False,
     on_file: Callable[[Ack | HypersumError], None] = lambda outcome: None,
     shape: Shape = Shape(),  # noqa: B008
@@ -78,7 +79,10 @@ def build(
     """Add captures to the store in `out`, and publish. A refused file stops that unless `skip_refused`.
 
     A file that shares packets with another is refused, unless they are said to be `separate` observations.
+    `writers` is how many files each of their taps writes at once. The folder remembers it.
     """
+    if writers is not None and not 1 <= writers <= MAX_WRITERS:
+        raise HypersumError(f"a tap can't have {writers} writers: give 1 to {MAX_WRITERS:,}")
     reuse_memory()
     captures, skipped = find_captures([Path(path) for path in paths])
     captures = [path for path in captures if not _is_stored_in(path, out)]
@@ -99,7 +103,7 @@ def build(
             builder.separate, builder.kinds = separate, ONLY_PACKETS if packets_only else tuple(Kind)
             if not tap and (doubt := names.unlikely_tap(filter(_is_file, captures))):
                 builder.result.notices.append(doubt)
-            return asyncio.run(builder.run(captures, tap, skip_refused, on_file))
+            return asyncio.run(builder.run(captures, tap, writers, skip_refused, on_file))
 
 
 def rebuild(out: Path, day: str) -> DayInfo:
@@ -170,6 +174,10 @@ def _is_file(path: Path) -> bool:
         return False  # Reading it will say why.
 
 
+def _tap_of(path: Path) -> str:
+    return names.tap_of(path) if _is_file(path) else "stdin"
+
+
 def _size(path: Path) -> int:
     try:
         return path.stat().st_size
@@ -209,20 +217,34 @@ async def _copy(pipe: Path, spool: IO[bytes]) -> None:
 
 class _Builder:
     index: DayIndex
+    taps: dict[str, layout.FolderTap]
     separate = False
     kinds: tuple[Kind, ...] = tuple(Kind)
 
     def __init__(self, crew: Crew, jobs: int, shape: Shape, result: BuildResult) -> None:
         self.crew, self.out, self.jobs, self.shape, self.result = crew, crew.blobs.root, jobs, shape, result
 
+    @property
+    def writers(self) -> dict[str, int]:
+        """By tap, how many files it writes at once, if that has been said. Any other has one writer."""
+        return {name: tap.writers for name, tap in self.taps.items()}
+
+    def _set_taps(self, names: Iterable[str], **words: int) -> None:
+        told = {name: replace(self.taps.get(name, layout.FolderTap()), **words) for name in names}
+        self.taps |= told
+        self.index.commits.stage({layout.FOLDER_TAPS + name: tap for name, tap in told.items()})
+
     async def run(
         self,
         captures: list[Path],
         tap: str | None,
+        writers: int | None,
         skip_refused: bool,
         on_file: Callable[[Ack | HypersumError], None],
     ) -> BuildResult:
         async with self._writing() as changed:
+            if writers:
+                self._set_taps({tap or _tap_of(path) for path in captures}, writers=writers)
             days = await self._count_all(captures, tap, on_file)
             if skip_refused or not self.result.refused:
                 days |= {name for name, day in self.index.days.items() if day.awaited}
@@ -268,6 +290,7 @@ class _Builder:
         catalog = SqliteCatalog(self.out / CATALOG_FILE, shared=False)
         commits = await Commits.take_over(catalog, (await catalog.read(HEAD)).get(HEAD), HERE, {})
         self.index = await DayIndex.load(commits, self.crew.part)
+        self.taps = layout.folder_taps(await catalog.read(layout.FOLDER_TAPS))
         self.index.shelves_versions = False  # A folder's readers take a day from one read.
         self.index.archives_many = False  # A folder has one copy of each list, and the catalog is its spare.
         committing = asyncio.create_task(commits.run())
@@ -323,12 +346,14 @@ class _Builder:
         async def count(path: Path, *, insists: bool) -> Ack:
             if _is_file(path):
                 return await count_file(
-                    path, tap or names.tap_of(path), names.name_of(path), lasts=True, insists=insists
+                    path, tap or _tap_of(path), names.name_of(path), lasts=True, insists=insists
                 )
             # Settling a capture's identity may take a second reading, which a pipe can't give.
             with NamedTemporaryFile(dir=self.out / "drafts", suffix=DRAFT_SUFFIX) as spool:
                 await _copy(path, spool)
-                return await count_file(Path(spool.name), tap or "stdin", names.name_of(path), lasts=False)
+                return await count_file(
+                    Path(spool.name), tap or _tap_of(path), names.name_of(path), lasts=False
+                )
 
         async def take_turns(waiting: Iterator[Path], later: list[Path] | None) -> None:
             for path in waiting:

@@ -153,6 +153,7 @@ OTHERS = {
     "signed_s": (("east", 7),),
     "own_taps": ("west",),
     "silences": {"west": 60},
+    "writers": {"west": 4},
     "withdrawals": ("west",),
     "withdrawal_ids": (("west", "3-a"),),
     "lost": {"east": (1, 5)},

@@ -52,6 +52,20 @@ def test_a_silence_that_either_history_has_set_stands_and_of_two_the_shorter(tru
     simulate(scenario(), 0)
 
 
+@pytest.mark.parametrize(("true", "side", "stands"), [(None, None, 4), (None, 8, 8), (8, None, 8), (8, 2, 2)])
+def test_writers_that_either_history_has_set_stand_and_of_two_the_fewer(true, side, stands):
+    async def scenario():
+        cluster, fork = await forked()
+        await fork.true_history((), api.SetTap("west", True, writers=4))
+        await cluster.ask(api.SetTap("west", True, writers=true))
+        await fork.side_history()
+        await cluster.ask(api.SetTap("west", True, writers=side))
+        await fork.restore()
+        assert [tap.writers for tap in await cluster.ask(api.ListTaps())] == [stands]
+
+    simulate(scenario(), 0)
+
+
 def test_a_tap_that_an_earlier_release_listed_in_the_side_history_stays_listed():
     async def scenario():
         with patch("hypersum.control.calls.admin.TAPS_SET", "none/"):

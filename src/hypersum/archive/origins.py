@@ -60,12 +60,15 @@ def _last_alike(
 
 
 def _has_caveats_of(archive: Archive, day: api.HeldDay, entry: Entry) -> bool:
-    """Another cluster may also have shortened a silence, which would have been this one's own otherwise."""
+    """Another cluster may also have shortened a silence or declared fewer writers, as this one can't tell."""
     assert day.version
     own, old = day.version, archive.version(entry)
     hides_gaps = any(seconds > old.silences.get(tap, 0) for tap, seconds in own.silences.items())
+    hides_overlaps = any(writers > old.writers.get(tap, 1) for tap, writers in own.writers.items())
     is_foreign = cluster_of(entry.life) != cluster_of(own.life)
-    return own.after(old, entry.written_ms, day.marks) == own and not (is_foreign and hides_gaps)
+    return own.after(old, entry.written_ms, day.marks) == own and not (
+        is_foreign and (hides_gaps or hides_overlaps)
+    )
 
 
 def _would_hide_files(

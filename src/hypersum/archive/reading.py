@@ -322,6 +322,7 @@ class Archive:
             of_cluster=True,
             measured=snapshot.measured or Measured(lacks=_WITHOUT_BYTES),
             silences=last.silences,
+            writers=last.writers,
             other_lives={f"{self.address}#{other.life}": other.packets for other in others},
         )
 

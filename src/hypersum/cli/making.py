@@ -39,6 +39,16 @@ SAME_SIGNAL_S = 0.5  # `timeout` signals a program and then its whole group, whi
 LONGEST_WAIT_S = 1e9  # Thirty years. Locks and sockets refuse much more.
 
 Tap = Annotated[str | None, typer.Option(metavar="NAME", help="The tap. The default is each file's folder.")]
+Writers = Annotated[
+    int | None,
+    typer.Option(
+        metavar="N",
+        min=1,
+        max=1024,  # `MAX_WRITERS`, whose import would slow every command's start.
+        help="Each tap writes this many files at once, for its threads or interfaces. It is remembered, "
+        "and is 1 at first.",
+    ),
+]
 Separate = Annotated[
     bool,
     typer.Option("--separate", help="Count files that share packets with others, as separate observations."),
@@ -67,6 +77,7 @@ def build(
         bool, typer.Option("--skip-refused", help="Publish without the files that can't be read.")
     ] = False,
     separate: Separate = False,
+    writers: Writers = None,
     packets_only: Annotated[
         bool, typer.Option("--packets-only", help="Save the time and room of bytes and services.")
     ] = False,
@@ -86,6 +97,7 @@ def build(
         tap=tap,
         skip_refused=skip_refused,
         separate=separate,
+        writers=writers,
         packets_only=packets_only,
         on_file=_warn,
     )

@@ -22,6 +22,7 @@ from hypersum.cli.common import (
     size_text,
     time_text,
 )
+from hypersum.cli.making import Writers
 from hypersum.errors import HypersumError, NotFound
 from hypersum.paths import is_dir
 from hypersum.periods import DAY_S, parse_day
@@ -49,6 +50,7 @@ def add_taps(
             "Readers are then told only of longer gaps. 0 undoes it.",
         ),
     ] = None,
+    writers: Writers = None,
 ) -> None:
     """Have days wait for these taps. A day is published as soon as all of them have signed it off."""
     from hypersum.protocol import api
@@ -56,7 +58,7 @@ def add_taps(
     if paths := [name for name in names if "/" in name]:
         raise HypersumError(f"{paths[0]}: give a tap's name, which has no slash, and not its folder")
     silence_s = None if silence is None else _parse_silence(silence)
-    connect(store).call(api.SetTap(names[0], listed=True, others=tuple(names[1:]), silence_s=silence_s))
+    connect(store).call(api.SetTap(names[0], True, tuple(names[1:]), silence_s, writers))
 
 
 def _seconds(text: str) -> int | None:
@@ -84,8 +86,8 @@ def list_taps(store: Store, as_json: Json = False) -> None:
     taps = connect(store).call(api.ListTaps())
     if as_json:
         return print_json(taps)
-    rows = [(t.name, t.listed, time_text(t.last_heard_s), t.silence_s or None) for t in taps]
-    print_table(["tap", "listed", "last heard", "silence (s)"], rows)
+    rows = [(t.name, t.listed, time_text(t.last_heard_s), t.silence_s or None, t.writers or 1) for t in taps]
+    print_table(["tap", "listed", "last heard", "silence (s)", "writers"], rows)
 
 
 def create_token(

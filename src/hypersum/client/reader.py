@@ -78,6 +78,7 @@ class Reader(Requester):
             expired=found.expired,
             of_cluster=True,
             silences=found.silences,
+            writers=found.writers,
             measured=found.measured,
         )
 

@@ -111,6 +111,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
     ] = {}  # Of the files of `lost`. A restore or an earlier release may omit some.
     duplicates: tuple[tuple[str, str], ...] = ()  # The latest taps and keys of `duplicates.py`.
     off_site_files: bytes = b""  # A digest of the files of `off_site`, unless an earlier release let it go.
+    writers: dict[str, int] = {}  # From its archive: those of the taps that have several.
 
     @property
     def newest(self) -> Snapshot | None:
@@ -290,6 +291,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
             resumed=self.resumed,
             own_taps=self.own_taps,
             silences=self.silences,
+            writers=self.writers,
             doubtful=self.doubtful,
             doubted_s=self.doubted_s,
         )

@@ -10,6 +10,7 @@ from hypersum.matrix.summary import Summary
 from hypersum.plan.stored import Ref
 
 FORMAT_VERSION, OLDEST_FORMAT = 3, 2
+MAX_WRITERS = 1024  # That an operator may declare for one tap.
 SHORT_TOP = 100  # The entries of each top list in a whole period's stored summary.
 Sums = tuple[tuple[Section, int, int, int], ...]  # For each section: cells, packets and fingerprint.
 
@@ -175,6 +176,7 @@ class Manifest(Struct, frozen=True):
     gaps: dict[str, tuple[Gap, ...]] | None = None  # Of the taps that have some. None before release 0.7.0.
     of_cluster: bool = False  # Never stored: a cluster's reader sets it. Its days are meant to be whole.
     silences: dict[str, int] = {}  # Never stored either: the seconds of each `tap add --silence`.
+    writers: dict[str, int] = {}  # Nor these: each `tap add --writers`. Any other tap has one.
     other_lives: dict[str, int] = {}  # Nor this: where an archive has the day too, with how many packets.
     measured: Measured | None = None  # Never stored either: that of its `Snapshot`.
     reach: dict[int, int] = {}  # Only in those of bytes: see `measuring.reach_of`.

@@ -51,7 +51,12 @@ class Folder:
         found = self._day(day).find(version=version, so_far=so_far)
         data = self.part(found.manifest)
         if records.unpack(data, records.Versioned).format > 1:
-            return replace(records.decode_manifest(data, found.manifest.ref), measured=found.measured)
+            taps = layout.folder_taps(read_file(self._catalog, layout.FOLDER_TAPS))
+            return replace(
+                records.decode_manifest(data, found.manifest.ref),
+                measured=found.measured,
+                writers={name: tap.writers for name, tap in taps.items() if tap.writers > 1},
+            )
         old = records.decode(data, format1.OldManifest)
         return old.converted([ReceiptList(Part(Ref(day, (), 0, old.cutoff), UNLISTED), old.cutoff)])
 

@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import chain, groupby
 
+from msgspec import Struct
 from msgspec.structs import asdict, replace
 
 from hypersum.errors import InvariantError
@@ -18,8 +19,20 @@ from hypersum.plan.receipt import Receipt, Segment
 DAYS, RECEIPTS = "day/", "receipt/"
 RESENT = "resent/"  # The bytes of a re-send that stand in for a receipt's own, until the day has let them go.
 SHELVES = "versions/"
+FOLDER_TAPS = "folder-tap/"
 SHELF_VERSIONS, RECORD_SNAPSHOTS = 32, 3
 SHARES_A_KEY = 700
+
+
+class FolderTap(Struct, frozen=True, omit_defaults=True):
+    """What a `build` folder has been told of a tap. A cluster has `api.Tap` for that."""
+
+    writers: int = 1
+
+
+def folder_taps(entries: Mapping[str, bytes]) -> dict[str, FolderTap]:
+    """Decode the entries under `FOLDER_TAPS`, by the taps' names."""
+    return {key.removeprefix(FOLDER_TAPS): records.decode(entries[key], FolderTap) for key in sorted(entries)}
 
 
 def day_key(day: str) -> str:

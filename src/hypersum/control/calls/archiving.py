@@ -70,6 +70,7 @@ class Archiving:
             until_heard=self._doubts.until_heard(day),
             heard=self._doubts.ended,
             silences=allowed_silences(day, self._term.state.taps),
+            writers=day.writers | self._term.state.writers,
             signed_s={tap: signed_s.get(tap, 0) for tap in day.signed_off},
         )
 
@@ -230,6 +231,7 @@ def _taken_back(day: Day, version: api.Version, manifest: Manifest, now_s: float
         resumed=tuple(tap for tap in day.resumed if tap not in unseen),
         own_taps=tuple(sorted(signed_off.union(manifest.unsigned_taps, snapshot.withdrawn, day.own_taps))),
         silences=version.silences,
+        writers=version.writers,
         doubtful=version.doubtful and not version.until_heard,
         off_site="",
         off_site_files=b"",

@@ -103,9 +103,10 @@ class Days:
         day = self._index.day(call.day)
         found = whole or day.find(version=call.version, so_far=call.so_far)
         silences = {tap: s for tap, s in allowed_silences(day, self._state.taps).items() if s}
-        ref, digest = found.manifest.ref, found.manifest.digest
+        writers = {tap: n for tap, n in sorted((day.writers | self._state.writers).items()) if n > 1}
+        ref, digest, doubtful = found.manifest.ref, found.manifest.digest, self._doubts.covers(day)
         return api.Found(
-            ref, digest, self._doubts.covers(day), found.withdrawn, day.expired, silences, found.measured
+            ref, digest, doubtful, found.withdrawn, day.expired, silences, found.measured, writers=writers
         )
 
     async def list_receipts(self, call: api.ListReceipts) -> list[Listed]:

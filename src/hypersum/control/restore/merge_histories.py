@@ -228,6 +228,9 @@ def merge(found: Sequence[History], commit: int) -> dict[str, bytes]:
     for name, silence_s in sorted(_silences_set(found, shared), reverse=True):  # Then the shorter is.
         tap = replace(records.decode(merged[TAPS + name], Tap), silence_s=silence_s, silence_set=True)
         merged[TAPS + name] = records.encode(tap)
+    for name, writers in sorted(_writers_set(found, shared), reverse=True):  # And the fewer.
+        tap = replace(records.decode(merged[TAPS + name], Tap), writers=writers)
+        merged[TAPS + name] = records.encode(tap)
     days, common = dict[str, list[_Version]](), _by_day(shared)
     for history in found:
         for name, entries in _by_day(history.entries).items():
@@ -256,6 +259,14 @@ def _silences_set(found: Sequence[History], common: Mapping[str, bytes]) -> Iter
     for tap in (tap for history in found for tap in under(history.entries, TAPS, Tap)):
         if tap.given_silence_s not in (None, before.get(tap.name)):
             yield tap.name, tap.silence_s
+
+
+def _writers_set(found: Sequence[History], common: Mapping[str, bytes]) -> Iterator[tuple[str, int]]:
+    """The same for each tap's writers."""
+    before = {tap.name: tap.writers for tap in under(common, TAPS, Tap)}
+    for tap in (tap for history in found for tap in under(history.entries, TAPS, Tap)):
+        if tap.writers not in (0, before.get(tap.name)):
+            yield tap.name, tap.writers
 
 
 def _by_day(entries: Mapping[str, bytes]) -> dict[str, dict[str, bytes]]:
@@ -338,6 +349,7 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
         own_taps=tuple(sorted({*day.own_taps, *(tap for v in unerased for tap in v.day.own_taps)})),
         doubtful=any(version.day.doubtful for version in unerased + anew),
         silences={tap: s for version in (*alive, base) for tap, s in version.day.silences.items()},
+        writers={tap: n for version in (*alive, base) for tap, n in version.day.writers.items()},
         neighbours=tuple(sorted({other for version in versions for other in version.day.neighbours})),
         signed_s=tuple(dict(pair for version in (*versions, base) for pair in version.day.signed_s).items()),
         first_close=next((v.day.first_close for v in (base, *alive, *anew) if v.day.first_close), None),

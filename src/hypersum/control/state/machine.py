@@ -138,6 +138,11 @@ class State:
         return self._tables.listed_taps
 
     @property
+    def writers(self) -> dict[str, int]:
+        """By tap, how many files it writes at once, if the operator has said. Any other has one writer."""
+        return self._tables.writers
+
+    @property
     def is_trusted(self) -> bool:
         """Whether the catalog is not known to be an old one."""
         return self.halted in ("", MIGRATING)

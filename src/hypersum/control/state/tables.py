@@ -61,6 +61,7 @@ class Tables:
         self._revoked = {key for key in entries if key.startswith(REVOKED)}
         self.taps = {tap.name: tap for tap in under(entries, TAPS, api.Tap)}
         self.listed_taps = self._listed_taps()
+        self.writers = {tap.name: tap.writers for tap in self.taps.values() if tap.writers}
         (self._replaced,) = under(entries, REPLACED, frozenset[str]) or [frozenset[str]()]
         self._places = {p: m.id for m in self.members.values() if not m.drained for p in _places(m)}
         # Each heartbeat commits at least once and makes at most one view, so no earlier one is this high.
@@ -237,6 +238,8 @@ class Tables:
         taps = (self.taps.get(name) or api.Tap(name, False, 0) for name in names)
         if call.silence_s is not None:
             taps = (replace(tap, silence_s=call.silence_s, silence_set=True) for tap in taps)
+        if call.writers:
+            taps = (replace(tap, writers=call.writers) for tap in taps)
         yield from self._put_taps(*(replace(tap, listed=call.listed) for tap in taps))
         self.listed_taps = self._listed_taps()
 
@@ -245,4 +248,5 @@ class Tables:
 
     def _put_taps(self, *taps: api.Tap) -> Iterator[Effect]:
         self.taps |= {tap.name: tap for tap in taps}
+        self.writers |= {tap.name: tap.writers for tap in taps if tap.writers}
         yield Stage({TAPS + tap.name: tap for tap in taps})

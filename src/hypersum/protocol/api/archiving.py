@@ -23,6 +23,7 @@ class Marks(Struct, frozen=True, omit_defaults=True):
     heard: tuple[str, ...] = ()  # The ids of those that have ended so.
     silences: dict[str, int] = {}  # A 0 undoes an archive's.
     signed_s: dict[str, int] = {}  # When each signed off. It is 0 if that came with the day, or before 0.7.0.
+    writers: dict[str, int] = {}  # A 1 undoes an archive's.
 
 
 class Version(Struct, frozen=True, omit_defaults=True):
@@ -38,6 +39,7 @@ class Version(Struct, frozen=True, omit_defaults=True):
     withdrawals: dict[str, str] = {}  # By tap, the id of a withdrawal that no sign-off has followed.
     ended: dict[str, str] = {}  # And of the last of each other tap. It still holds for earlier versions.
     until_heard: tuple[str, ...] = ()  # As in `Marks`. A doubt that the day expires with will last.
+    writers: dict[str, int] = {}  # Of the taps that have several.
 
     @property
     def has_lasting_doubt(self) -> bool:
@@ -98,6 +100,7 @@ class Version(Struct, frozen=True, omit_defaults=True):
             doubtful=will_last or marks.doubtful,
             until_heard=() if will_last else marks.until_heard,
             silences={tap: s for tap, s in sorted((self.silences | marks.silences).items()) if s},
+            writers={tap: n for tap, n in sorted((self.writers | marks.writers).items()) if n > 1},
         )
 
 

@@ -60,6 +60,7 @@ class Found(Part, frozen=True):
     # The node that passes the call on adds these, which saves a new reader three requests in turn.
     roots: Roots | None = None
     manifest: bytes = b""
+    writers: dict[str, int] = field(default_factory=dict)  # Of the taps that have several.
 
 
 class Goal(Struct, frozen=True):

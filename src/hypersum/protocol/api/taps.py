@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from hypersum.plan.manifest import MAX_WRITERS
 from hypersum.protocol.api.calls import (
     Call,
     Change,
@@ -42,6 +43,7 @@ class Tap(Struct, frozen=True):
     live: bool = False  # It is sending its open files, so more should follow within seconds.
     silence_s: int = 0  # The operator's word that its link falls silent for so long. No shorter gap is told.
     silence_set: bool = False  # So 0 is the operator's word too, which goes before an archive's.
+    writers: int = 0  # How many files it writes at once. 0 if the operator has never said, which means one.
 
     @property
     def given_silence_s(self) -> int | None:
@@ -85,6 +87,7 @@ class SetTap(Change[None], frozen=True):
     # Set in the same step, so that no day falls due in between.
     others: Annotated[tuple[Name, ...], Meta(max_length=1000)] = ()
     silence_s: Annotated[int, Meta(ge=0, le=86400)] | None = None  # None leaves each tap's as it is.
+    writers: Annotated[int, Meta(ge=1, le=MAX_WRITERS)] | None = None  # The same.
 
     @property
     def subject(self) -> tuple[str, ...]:
