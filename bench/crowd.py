@@ -30,7 +30,6 @@ from msgspec.structs import replace
 
 from bench.made_up import FILE_PACKETS, runs_of, segment_of
 from hypersum.client.cluster import Cluster
-from hypersum.client.send.sending import JOBS
 from hypersum.client.upload.driver import Upload
 from hypersum.deploy import founding, setup
 from hypersum.deploy.addresses import member_at
@@ -44,6 +43,7 @@ from hypersum.protocol.config import ClusterConfig, Settings, load, save_secret,
 from hypersum.protocol.uploads import LEASE_S, OpenUpload
 from hypersum.server.node import Node
 from hypersum.server.routes import Routes
+from hypersum.tap.sender import JOBS
 
 DAY, TAPS, ZONES = "2026-01-04", 40, 3
 FIRST_PORT = 12000

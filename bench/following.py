@@ -38,7 +38,7 @@ WATCHER = """
 import os, time
 from msgspec.structs import replace
 from hypersum.cli.main import main
-from hypersum.client.spool.appends import Chain
+from hypersum.tap.appends import Chain
 
 def advance(chain, append, ack, usual=Chain.advance):
     position = append.records.position

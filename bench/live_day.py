@@ -25,9 +25,6 @@ from hypersum.capture.census import SHARED_START
 from hypersum.cli.generate import parse_count
 from hypersum.client.cluster import Cluster
 from hypersum.client.progress import progress
-from hypersum.client.send.open_files import APPEND_S
-from hypersum.client.send.sending import Sender
-from hypersum.client.send.watch import Watcher
 from hypersum.deploy import local
 from hypersum.errors import NotFound
 from hypersum.generate.check import compare_sums, sum_tiles
@@ -40,6 +37,9 @@ from hypersum.plan.compaction import IDLE_S
 from hypersum.plan.receipt import VOID
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
+from hypersum.tap.follow import APPEND_S
+from hypersum.tap.sender import Sender
+from hypersum.tap.watch import Watcher
 
 DAY = "2026-01-05"
 REPORT_S = 30

@@ -23,8 +23,9 @@ from pathlib import Path
 
 from bench.build import DAY, captures, check, true_cells
 from hypersum.client.cluster import Cluster
-from hypersum.client.send.sending import Sender, send
 from hypersum.deploy import local
+from hypersum.tap.sender import Sender
+from hypersum.tap.sending import send
 
 STEPS = "uploads", "rebuild", "counting", "adding", "close"
 

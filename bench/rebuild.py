@@ -19,8 +19,9 @@ from pathlib import Path
 from bench import peers
 from bench.build import DAY, captures, check, decompress, output_of, true_cells
 from hypersum.client.cluster import Cluster
-from hypersum.client.send.sending import Sender, send
 from hypersum.deploy import local
+from hypersum.tap.sender import Sender
+from hypersum.tap.sending import send
 
 
 def compare(args: argparse.Namespace, files: list[Path], client_file: Path) -> dict[str, list[float]]:

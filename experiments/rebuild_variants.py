@@ -21,13 +21,14 @@ from bench.build import DAY, captures, check, decompress, true_cells
 from bench.node_cores import cpu_s
 from hypersum.cli.main import main as hypersum
 from hypersum.client.cluster import Cluster
-from hypersum.client.send.sending import Sender, send
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import spawn
 from hypersum.node import storage
 from hypersum.plan import tree
 from hypersum.protocol import api
 from hypersum.store.blobs import Draft
+from hypersum.tap.sender import Sender
+from hypersum.tap.sending import send
 
 VARIANTS = "none", "direct", "near", "chunks", "pinned", "direct+near+chunks", "one-copy"
 CORES, PAGE = 8, 4096

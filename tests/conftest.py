@@ -8,10 +8,10 @@ from pathlib import Path
 import hypothesis
 import pytest
 
-from hypersum.capture import nfs
 from hypersum.deploy import local
 from hypersum.periods import DAY_S, parse_day
 from hypersum.protocol.config import Settings
+from hypersum.tap.disk import nfs
 from tests.stalls import stall_meter, waking_clock
 
 # A shell starts a background job with Ctrl-C ignored, which the commands under test would inherit.

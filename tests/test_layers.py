@@ -11,21 +11,26 @@ import hypersum
 ROOT = Path(hypersum.__file__).parent
 REPOSITORY = Path(__file__).parent.parent
 LAYERS = [
-    *("errors", "paths", "forks", "periods", "native", "matrix", "capture", "plan", "store", "work"),
-    *("protocol", "client", "archive"),
+    *("errors", "paths", "forks", "periods", "native", "matrix", "capture", "plan", "tap/disk"),
+    *("store", "work", "protocol", "client", "tap", "archive"),
     *("node", "etcd", "control", "format1", "server", "deploy"),
     *("analysis", "build", "generate", "console", "__init__", "cli", "__main__"),
 ]
 TOP = "."  # The modules that are in none of their package's folders.
 FOLDERS = {
-    "client": ["net", "upload", TOP, "spool", "send"],
+    "client": ["net", "upload", TOP],
     "control": ["state", "nodes", "audit", "uploads", "rounds", "upkeep", "restore", "calls", TOP],
 }
 IO_MODULES = {"aiohttp", "asyncio", "os", "pathlib", "random", "socket", "sqlite3", "subprocess", "time"}
 
 
 def layer_of(path):
-    return path.relative_to(ROOT).parts[0].removesuffix(".py")
+    return layer_named(path.relative_to(ROOT).with_suffix("").parts)
+
+
+def layer_named(parts):
+    """A folder may be a layer of its own, below the rest of its package."""
+    return inner if (inner := "/".join(parts[:2])) in LAYERS else "".join(parts[:1])
 
 
 def statements(node, *, for_types):
@@ -53,7 +58,7 @@ def test_a_layer_imports_none_above_it(layer):
         for path in ROOT.rglob("*.py")
         if layer_of(path) == layer
         for name in imports(path)
-        if name[0] == "hypersum" and set(name[1:2]) & set(above)
+        if name[0] == "hypersum" and layer_named(name[1:]) in above
     ]
 
 

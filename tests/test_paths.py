@@ -21,10 +21,7 @@ UNSAFE = re.compile(
 PENDING = (
     "archive/",
     # The tap's side.
-    "capture/files.py",
-    "capture/nfs.py",
-    "client/send/",
-    "client/spool/",
+    "tap/",
 )
 
 

@@ -18,7 +18,6 @@ from msgspec.structs import replace
 
 from hypersum.capture import names
 from hypersum.capture.census import COUNTING_RULE, MEASURES, ONLY_PACKETS, Kind
-from hypersum.capture.files import chunks_of, find_captures
 from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Refused, Unavailable
 from hypersum.matrix.cells import reuse_memory
 from hypersum.paths import absolute, exists, is_dir, is_file, real_path
@@ -38,6 +37,7 @@ from hypersum.store.commits import Commits, Deposed
 from hypersum.store.folder import CATALOG_FILE, Folder, is_old
 from hypersum.store.index import DayIndex
 from hypersum.store.sqlite import SqliteCatalog, read_file
+from hypersum.tap.disk.listing import chunks_of, find_captures
 from hypersum.work.band import lead
 from hypersum.work.crew import HERE, Crew, FileCount
 from hypersum.work.folder_intake import take_in

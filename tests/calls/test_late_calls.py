@@ -16,10 +16,11 @@ import pytest
 from hypersum.client import tokens
 from hypersum.client.cluster import Cluster
 from hypersum.client.net.transport import Transport, Unreachable
-from hypersum.client.send.sending import Sender, send
 from hypersum.errors import Denied, HypersumError
 from hypersum.protocol import api, uploads
 from hypersum.server import door
+from hypersum.tap.sender import Sender
+from hypersum.tap.sending import send
 from tests.client.commands import Traffic, wait_for, write
 from tests.ops.days import connect, end
 

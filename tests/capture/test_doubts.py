@@ -7,8 +7,8 @@ import zlib
 import lz4.frame
 import pytest
 
-from hypersum.capture.files import reason_to_skip
 from hypersum.capture.formats import format_of
+from hypersum.tap.disk.listing import reason_to_skip
 from tests.capture import forms, wire
 from tests.capture.counting import outcome
 from tests.capture.forms import MACS, NOON, mpls, typed

@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from hypersum.capture.files import find_captures
 from hypersum.errors import NotFound
+from hypersum.tap.disk.listing import find_captures
 from tests.capture import forms
 
 PACKETS, _ = forms.traffic(30)
@@ -74,5 +74,5 @@ def test_a_named_file_is_never_skipped(tmp_path):
 
 
 def test_a_sender_need_not_import_numpy():
-    code = "import sys, hypersum.capture.files; sys.exit('numpy' in sys.modules)"
+    code = "import sys, hypersum.tap.disk.listing; sys.exit('numpy' in sys.modules)"
     subprocess.run([sys.executable, "-c", code], check=True)

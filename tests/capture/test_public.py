@@ -9,9 +9,9 @@ from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
 from hypersum.build import build
-from hypersum.capture.files import find_captures
 from hypersum.errors import Refused
 from hypersum.periods import HOURS, start_s
+from hypersum.tap.disk.listing import find_captures
 from tests.capture.counting import Trickle, count, pairs
 from tests.support.capture.public import ANSWERS, CAPTURES, FOLDER, READABLE, REFUSED, check
 

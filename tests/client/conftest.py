@@ -4,8 +4,8 @@ from itertools import count
 
 import pytest
 
-from hypersum.client.send import removal
 from hypersum.periods import day_of
+from hypersum.tap import removal
 from tests.client.fakes import Fakes
 
 

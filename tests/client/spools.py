@@ -7,13 +7,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from hypersum.capture import writers
 from hypersum.capture.pieces import count_piece
 from hypersum.errors import Unavailable
 from hypersum.periods import day_of
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
 from hypersum.protocol.config import ClientConfig
+from hypersum.tap.disk import writers
 from hypersum.work.pieces import first_carry
 
 

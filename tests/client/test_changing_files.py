@@ -11,10 +11,10 @@ from contextlib import ExitStack
 
 import pytest
 
-from hypersum.client.spool import appends
-from hypersum.client.spool.files import IDLE_S
 from hypersum.errors import Unavailable
 from hypersum.periods import DAY_S, start_s
+from hypersum.tap import appends
+from hypersum.tap.disk.files import IDLE_S
 from tests.capture import forms
 from tests.support.client.live import Capture, tap  # noqa: F401
 from tests.support.client.lost_files import capture_at, signs_monday_off, spool  # noqa: F401

@@ -10,11 +10,11 @@ import pytest
 
 from hypersum.analysis.store import open_source
 from hypersum.build import build
-from hypersum.client.send import sending, watch
 from hypersum.errors import HypersumError
 from hypersum.paths import real_path
 from hypersum.periods import start_s
 from hypersum.store.folder import CATALOG_FILE
+from hypersum.tap import sending, watch
 from tests.client.commands import COMMAND, run, write
 from tests.client.spools import NotingCluster
 from tests.support.client.watcher import MONDAY, TUESDAY, pcap

@@ -11,11 +11,11 @@ import msgspec
 import pytest
 
 from hypersum.client.cluster import Cluster
-from hypersum.client.send import sending
-from hypersum.client.spool.notes import SentLog
-from hypersum.client.spool.notes_file import NotesFile
 from hypersum.client.upload.exchange import Exchange
 from hypersum.protocol import api
+from hypersum.tap import sending
+from hypersum.tap.notes import SentLog
+from hypersum.tap.notes_file import NotesFile
 from tests.client.commands import Traffic, wait_for, write
 from tests.client.spools import NotingCluster, forbid, pretend_nfs
 

@@ -4,9 +4,9 @@
 
 import pytest
 
-from hypersum.client.spool.files import IDLE_S
 from hypersum.errors import Refused
 from hypersum.periods import DAY_S
+from hypersum.tap.disk.files import IDLE_S
 from tests.capture import wire
 from tests.client.copies import with_days
 from tests.support.client.live import Capture, tap  # noqa: F401

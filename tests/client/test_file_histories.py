@@ -9,10 +9,10 @@ from contextlib import closing
 
 import pytest
 
-from hypersum.client.send.sending import Sender
-from hypersum.client.send.watch import Watcher
-from hypersum.client.spool.files import IDLE_S
 from hypersum.periods import start_s
+from hypersum.tap.disk.files import IDLE_S
+from hypersum.tap.sender import Sender
+from hypersum.tap.watch import Watcher
 from tests.client.spools import NotingCluster
 from tests.support.client.live import Capture
 from tests.support.client.watcher import MONDAY, TUESDAY

@@ -13,12 +13,13 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from hypersum.client.send.sending import Sender
-from hypersum.client.send.watch import Watcher
-from hypersum.client.spool import files, unsent_files
-from hypersum.client.spool.files import IDLE_S
-from hypersum.client.spool.notes_file import state_folder
 from hypersum.periods import DAY_S, start_s
+from hypersum.tap import unsent_files
+from hypersum.tap.disk import files
+from hypersum.tap.disk.files import IDLE_S
+from hypersum.tap.sender import Sender
+from hypersum.tap.state import state_folder
+from hypersum.tap.watch import Watcher
 from tests.client.commands import Traffic
 from tests.client.spools import NotingCluster
 from tests.support.client.lost_files import capture_at

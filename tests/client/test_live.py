@@ -17,13 +17,13 @@ from msgspec.structs import replace
 
 from hypersum.client.cluster import Cluster
 from hypersum.client.progress import progress
-from hypersum.client.spool import appends
-from hypersum.client.spool.notes_file import state_folder
 from hypersum.console.filling import filling
 from hypersum.errors import ChainEnded, Refused, Unavailable
 from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol import api
+from hypersum.tap import appends
+from hypersum.tap.state import state_folder
 from tests.capture import forms
 from tests.client.commands import cells_of, health, json_lines, run, write
 from tests.client.spools import pretend_nfs

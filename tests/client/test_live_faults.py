@@ -8,10 +8,10 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.client.spool.notes import SentLog
 from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
+from hypersum.tap.notes import SentLog
 from tests.capture import forms
 from tests.client.commands import json_lines, run, write
 from tests.ops.days import end

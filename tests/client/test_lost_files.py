@@ -9,14 +9,15 @@ from pathlib import Path
 
 import pytest
 
-from hypersum.client.send import watch
-from hypersum.client.send.sending import Sender, send
-from hypersum.client.spool import unfinished
-from hypersum.client.spool.files import IDLE_S, RETRY_S
 from hypersum.client.upload.driver import lack_of_room
 from hypersum.errors import Busy
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
+from hypersum.tap import watch
+from hypersum.tap.disk import unfinished
+from hypersum.tap.disk.files import IDLE_S, RETRY_S
+from hypersum.tap.sender import Sender
+from hypersum.tap.sending import send
 from tests.client.commands import write
 from tests.client.fakes import fail
 from tests.client.spools import pretend_hidden_writers, pretend_nfs

@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from hypersum.capture import nfs, writers
-from hypersum.client.spool import files as tapfiles
+from hypersum.tap.disk import files as tapfiles
+from hypersum.tap.disk import nfs, writers
 from tests.client.commands import Traffic, write
 from tests.support.client.watcher import MONDAY, Tap
 

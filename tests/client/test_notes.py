@@ -11,10 +11,11 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from hypersum.client.spool import files, notes_file
-from hypersum.client.spool.files import IDLE_S
-from hypersum.client.spool.notes_file import state_folder
 from hypersum.periods import DAY_S, start_s
+from hypersum.tap import notes_file
+from hypersum.tap.disk import files
+from hypersum.tap.disk.files import IDLE_S
+from hypersum.tap.state import state_folder
 from tests.support.client.live import Capture
 from tests.support.client.notes import LOST, damage
 from tests.support.client.watcher import MONDAY, TUESDAY, WEDNESDAY, Tap, pcap

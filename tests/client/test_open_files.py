@@ -10,10 +10,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from hypersum.capture import writers
-from hypersum.client.send import sending
-from hypersum.client.send.pipes import Pipes
-from hypersum.client.spool import files
+from hypersum.tap import sending
+from hypersum.tap.disk import files, writers
+from hypersum.tap.pipes import Pipes
 from tests.client.commands import run, write
 from tests.client.spools import NotingCluster, pretend_hidden_writers, pretend_mounted
 from tests.support.client.live import Capture, tap  # noqa: F401

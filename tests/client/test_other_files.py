@@ -5,9 +5,10 @@ from contextlib import closing
 
 import pytest
 
-from hypersum.client.send.sending import Sender, send
-from hypersum.client.send.watch import DENIED_S
 from hypersum.errors import Denied
+from hypersum.tap.sender import Sender
+from hypersum.tap.sending import send
+from hypersum.tap.watch import DENIED_S
 from tests.client.commands import run, write
 from tests.client.spools import NotingCluster
 from tests.support.client.live import Capture, Link, Tap

@@ -18,8 +18,8 @@ from types import SimpleNamespace
 import pytest
 
 from hypersum.client.cluster import Cluster
-from hypersum.client.send import pipes, workers
 from hypersum.protocol import api
+from hypersum.tap import pipes, workers
 from tests.client.commands import COMMAND, Traffic, cells_of, run, wait_for
 
 

@@ -9,10 +9,10 @@ from pathlib import Path
 import pytest
 
 from hypersum.client.cluster import Cluster
-from hypersum.client.send import sending
-from hypersum.client.spool import files
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
+from hypersum.tap import sending
+from hypersum.tap.disk import files
 from tests.capture import forms
 from tests.client.commands import Traffic, wait_for, write
 from tests.client.spools import NotingCluster, pretend_mounted

@@ -7,9 +7,9 @@ import shutil
 
 import pytest
 
-from hypersum.client.send import reopening
-from hypersum.client.spool import files
 from hypersum.periods import DAY_S
+from hypersum.tap import reopening
+from hypersum.tap.disk import files
 from tests.support.client.rotations import MIDNIGHT_S, bring, covering, spool  # noqa: F401
 
 

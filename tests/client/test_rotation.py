@@ -2,8 +2,8 @@
 
 from types import SimpleNamespace
 
-from hypersum.client.send import open_files, watch
 from hypersum.periods import DAY_S, start_s
+from hypersum.tap import follow, watch
 from tests.support.client.live import Capture, tap  # noqa: F401
 
 
@@ -32,7 +32,7 @@ def test_a_rotation_after_midnight_ends_the_wait_for_the_next_scan(tap, monkeypa
 
 def test_the_next_files_first_append_lets_the_sign_off_go_first(tap, monkeypatch):  # noqa: F811
     after = follow_the_last_file(tap)
-    monkeypatch.setattr(open_files, "_next_turn_s", lambda _, now_s: now_s)
+    monkeypatch.setattr(follow, "_next_turn_s", lambda _, now_s: now_s)
     tap.open("b.pcap")
     tap.grow(after.data(200))
     for _ in range(100):

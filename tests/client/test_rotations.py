@@ -8,10 +8,10 @@ import random
 
 import pytest
 
-from hypersum.client.spool.files import IDLE_S
-from hypersum.client.spool.rotations import Span, may_be_latest
 from hypersum.periods import DAY_S
 from hypersum.protocol import api
+from hypersum.tap.disk.files import IDLE_S
+from hypersum.tap.rotations import Span, may_be_latest
 from tests.client.commands import write
 from tests.client.spools import pretend_nfs
 from tests.support.client import watcher as stepped

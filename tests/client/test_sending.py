@@ -12,12 +12,12 @@ from contextlib import suppress
 import pytest
 
 from hypersum.client.cluster import Cluster
-from hypersum.client.send import sending
 from hypersum.client.upload.bodies import Body
 from hypersum.client.upload.exchange import Exchange
 from hypersum.errors import NotFound, Unavailable
 from hypersum.periods import parse_day
 from hypersum.protocol import api
+from hypersum.tap import sending
 from tests.client.commands import COMMAND, Traffic, cells_of, json_lines, run, wait_for, write
 from tests.cluster.plain import settled
 

@@ -11,13 +11,14 @@ from contextlib import closing, nullcontext
 import pytest
 from msgspec.structs import replace
 
-from hypersum.capture import writers
-from hypersum.client.send.sending import Sender, send
-from hypersum.client.spool import files, notes_file
-from hypersum.client.spool import notes as sent_log
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
+from hypersum.tap import notes as sent_log
+from hypersum.tap import notes_file
+from hypersum.tap.disk import files, writers
+from hypersum.tap.sender import Sender
+from hypersum.tap.sending import send
 from tests.capture import forms
 from tests.client.commands import Traffic, run, write
 from tests.client.spools import NotingCluster

@@ -8,11 +8,11 @@ from contextlib import closing
 
 import pytest
 
-from hypersum.client.spool.files import IDLE_S
-from hypersum.client.spool.notes_file import state_folder
-from hypersum.client.spool.openings import IDENTITY_DIGITS
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
+from hypersum.tap.disk.files import IDLE_S
+from hypersum.tap.disk.openings import IDENTITY_DIGITS
+from hypersum.tap.state import state_folder
 from tests.capture import forms
 from tests.client.commands import write
 from tests.client.spools import pretend_nfs

@@ -15,10 +15,10 @@ from pathlib import Path
 import pytest
 
 from hypersum.client.cluster import Cluster
-from hypersum.client.spool.notes_file import state_folder
 from hypersum.deploy import local
 from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.protocol import api
+from hypersum.tap.state import state_folder
 from tests.client.commands import COMMAND, cells_of, wait_for, write
 from tests.support.client.live import Capture
 

@@ -5,13 +5,12 @@ import threading
 
 import pytest
 
-from hypersum.capture import writers
-from hypersum.client.send import watch
-from hypersum.client.spool import files
-from hypersum.client.spool.files import Stamp
 from hypersum.errors import HypersumError
 from hypersum.periods import start_s
 from hypersum.protocol.config import ClientConfig
+from hypersum.tap import watch
+from hypersum.tap.disk import files, writers
+from hypersum.tap.disk.files import Stamp
 from tests.capture import forms
 from tests.client.commands import Traffic, write
 from tests.client.spools import forbid, pretend_nfs

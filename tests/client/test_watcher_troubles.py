@@ -14,12 +14,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from hypersum.client.send import watch
-from hypersum.client.send.sending import Sender, send
-from hypersum.client.spool import files
-from hypersum.client.spool import notes as sent_log
 from hypersum.errors import Denied, HypersumError, OtherTap
 from hypersum.periods import DAY_S, start_s
+from hypersum.tap import notes as sent_log
+from hypersum.tap import watch
+from hypersum.tap.disk import files
+from hypersum.tap.sender import Sender
+from hypersum.tap.sending import send
 from tests.client.commands import COMMAND, wait_for, write
 from tests.support.client.live import Capture
 from tests.support.client.watcher import MONDAY, TUESDAY, WEDNESDAY, Tap, at_dawn, pcap, tap  # noqa: F401

@@ -18,13 +18,13 @@ import msgspec
 import pytest
 
 from bench.node_memory import with_cores
-from hypersum.client.spool.appends import Chain
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import spawn
 from hypersum.plan import stored
 from hypersum.plan.receipt import VOID, Parent
 from hypersum.protocol import api, uploads
 from hypersum.server import door
+from hypersum.tap.appends import Chain
 from tests.capture import forms, wire
 from tests.client.commands import Traffic, wait_for
 from tests.cluster.plain import is_passing, settled, wait_until_ready

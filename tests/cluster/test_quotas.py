@@ -10,10 +10,10 @@ from pathlib import Path
 
 import pytest
 
-from hypersum.client.send.sending import Sender
 from hypersum.errors import DiskFull, Refused
 from hypersum.periods import start_s
 from hypersum.protocol import api
+from hypersum.tap.sender import Sender
 from tests.client.commands import COMMAND, wait_for
 from tests.cluster.plain import reply_to, request
 from tests.faults.captures import FILE_HEADER, record

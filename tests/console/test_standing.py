@@ -5,10 +5,10 @@ import time
 import pytest
 
 from hypersum.build import build
-from hypersum.capture.writers import Past
-from hypersum.client.spool.appends import Chain
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
+from hypersum.tap.appends import Chain
+from hypersum.tap.disk.writers import Past
 from tests.analysis.stores import pcap
 from tests.client.commands import wait_for as eventually
 from tests.console.browsing import click, console, link, open_link, sign_in, texts, wait_for

@@ -19,10 +19,10 @@ from pathlib import Path
 import numpy as np
 
 import hypersum
-from hypersum.capture.writers import Past
 from hypersum.client.cluster import Cluster
-from hypersum.client.spool.appends import Chain
 from hypersum.errors import Refused
+from hypersum.tap.appends import Chain
+from hypersum.tap.disk.writers import Past
 from tests.faults.captures import FILE_HEADER, as_pcapng
 from tests.faults.flows import FRAME_BYTES, frame
 from tests.faults.readers import CAVEAT

@@ -9,8 +9,8 @@ from contextlib import closing, suppress
 from datetime import date, timedelta
 
 import hypersum
-from hypersum.capture.writers import Past
-from hypersum.client.spool.appends import Chain
+from hypersum.tap.appends import Chain
+from hypersum.tap.disk.writers import Past
 from tests.faults import captures
 from tests.faults.history import Failed
 from tests.faults.taps import UPLOAD_S, Tap

@@ -29,13 +29,13 @@ from hypersum.analysis.kept import (
 )
 from hypersum.analysis.store import open_source
 from hypersum.build import build
-from hypersum.capture.writers import Past
 from hypersum.client.cluster import Cluster
-from hypersum.client.spool.appends import Chain
 from hypersum.errors import HypersumError, InvariantError, NotFound
 from hypersum.plan import records
 from hypersum.protocol import api
 from hypersum.protocol.uploads import unwrap
+from hypersum.tap.appends import Chain
+from hypersum.tap.disk.writers import Past
 from tests.analysis import oracle
 from tests.analysis.silences import silent_links  # noqa: F401
 from tests.client.commands import wait_for

@@ -7,12 +7,12 @@ from msgspec.structs import replace
 
 from hypersum.analysis.receipts import Receipts
 from hypersum.analysis.store import open_source
-from hypersum.capture.writers import Past
-from hypersum.client.spool.appends import Chain
 from hypersum.errors import NotFound
 from hypersum.periods import start_s
 from hypersum.plan.receipt import VOID
 from hypersum.plan.stored import pack
+from hypersum.tap.appends import Chain
+from hypersum.tap.disk.writers import Past
 from tests.analysis.stores import frame
 from tests.kept.traffic import DAY, HEADER, NEXT_DAY, Packet, merged, pcap
 from tests.support.analysis.commands import read

@@ -6,8 +6,6 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.capture.writers import Past
-from hypersum.client.spool.appends import Chain
 from hypersum.control.audit.compare import Audit
 from hypersum.control.audit.room_estimates import would_make_room
 from hypersum.errors import DiskFull, HypersumError
@@ -15,6 +13,8 @@ from hypersum.protocol import api
 from hypersum.protocol.config import Control
 from hypersum.protocol.messages import FoundCatalog, WantRoom
 from hypersum.protocol.uploads import OpenUpload, PutFile
+from hypersum.tap.appends import Chain
+from hypersum.tap.disk.writers import Past
 from tests.placement.disks import kept_captures, sound_copies
 from tests.placement.site import capture, day_after, run
 from tests.support.placement.room import expired, leave_spare

@@ -12,14 +12,14 @@ from operator import eq
 from pathlib import Path
 from unittest.mock import patch
 
-from hypersum.capture.writers import Past
-from hypersum.client.spool.appends import Chain
 from hypersum.errors import ChainEnded, Refused, Unavailable
 from hypersum.plan import compaction
 from hypersum.plan.day import Day
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import ReserveFrom
 from hypersum.protocol.uploads import PutFile
+from hypersum.tap.appends import Chain
+from hypersum.tap.disk.writers import Past
 from tests.faults.captures import as_pcapng
 from tests.simulation.captures import File, draw_forks, file_of, spliced, truth
 from tests.simulation.copies import Thing

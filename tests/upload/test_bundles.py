@@ -4,10 +4,10 @@ from collections import Counter
 
 import pytest
 
-from hypersum.client.send import sending
 from hypersum.client.upload.exchange import Exchange
 from hypersum.errors import Refused, Unavailable
 from hypersum.protocol.uploads import BUNDLE_FILES, SendBundle
+from hypersum.tap import sending
 from tests.client.commands import Traffic, cells_of, write
 
 

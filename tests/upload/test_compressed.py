@@ -7,13 +7,13 @@ import pytest
 import zstandard
 
 from hypersum.capture import compression
-from hypersum.capture.writers import Overwritten
 from hypersum.client.net.link import BURST_S, Link
-from hypersum.client.send import compressed
-from hypersum.client.send.compressed import Compressed
 from hypersum.client.upload import exchange, machine, resuming
 from hypersum.client.upload.bodies import InMemory, shard_chunks
 from hypersum.client.upload.machine import Spreading
+from hypersum.tap import compressed
+from hypersum.tap.compressed import Compressed
+from hypersum.tap.disk.writers import Overwritten
 from tests.support.upload.captures import PACKETS, capture, published, saved
 
 

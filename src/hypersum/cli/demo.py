@@ -33,11 +33,12 @@ def _run(folder: Path, packets: int, nodes: int) -> None:
     from hypersum.analysis.selection import Selection
     from hypersum.analysis.view import View
     from hypersum.client.cluster import Cluster
-    from hypersum.client.send.sending import Sender, send
     from hypersum.deploy import local
     from hypersum.generate.check import compare_cells
     from hypersum.generate.folder import write_files
     from hypersum.generate.traffic import Traffic, plan_files
+    from hypersum.tap.sender import Sender
+    from hypersum.tap.sending import send
 
     # An earlier day would be overdue, and the cluster would publish it without being asked.
     traffic = Traffic(parse_day("today"), packets)

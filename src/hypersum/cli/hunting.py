@@ -274,8 +274,8 @@ def _state_file(identity: object, more: object) -> Path:
     """Release 0.7.0 named it without `more`. Its file is copied, so that an upgrade repeats nothing."""
     from hashlib import sha256
 
-    from hypersum.client.spool.notes_file import state_folder
     from hypersum.store import durable
+    from hypersum.tap.state import state_folder
 
     old, path = (
         state_folder() / f"hunt-{sha256(repr(own).encode()).hexdigest()[:16]}.sqlite"

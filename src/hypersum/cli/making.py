@@ -29,9 +29,9 @@ from hypersum.periods import parse_day
 
 if TYPE_CHECKING:
     from hypersum.client.cluster import Cluster
-    from hypersum.client.send.pipes import Pipes
     from hypersum.plan.receipt import Ack
     from hypersum.protocol.api import DayStatus
+    from hypersum.tap.pipes import Pipes
 
 LARGE_UNADDRESSED_SHARE = 0.05  # ARP, STP and the like are well under 1% of a busy link.
 REASONS_SHOWN = 4
@@ -87,7 +87,7 @@ def build(
     from hypersum.build import build
 
     if tap is not None:
-        from hypersum.client.send.sending import require_tap_name  # An eighth of the command's start.
+        from hypersum.tap.sender import require_tap_name  # An eighth of the command's start.
 
         require_tap_name(tap)
     result = build(
@@ -146,7 +146,8 @@ def send(
     as_json: Json = False,
 ) -> None:
     """Send captures to a cluster. Sending one again never counts it twice."""
-    from hypersum.client.send import sending
+    from hypersum.tap import sending
+    from hypersum.tap.sender import Sender
 
     def report(result: "Ack | HypersumError") -> None:
         _warn(result)
@@ -156,7 +157,7 @@ def send(
     days = [parse_day(day) for day in done or ()]
     if watch and (days or not paths):
         raise HypersumError("--watch takes folders, and no --done: it signs each day off by itself")
-    sender = sending.Sender(
+    sender = Sender(
         connect(store, timeout_s),
         tap,
         jobs,
@@ -170,7 +171,7 @@ def send(
         sender.cluster.limit_uploads(max_mbit)
     if watch and paths:
         from hypersum.cli.unblocked import unblocked_output
-        from hypersum.client.send.watch import Watcher
+        from hypersum.tap.watch import Watcher
 
         watcher = Watcher(sender, paths, remove_sent=remove_sent)
         naming = f"as the tap {tap}" if tap else "each as the tap that its folder is named for"

@@ -26,7 +26,6 @@ from hypersum.capture.census import ONLY_PACKETS, Kind
 from hypersum.capture.old_digest import digest_all
 from hypersum.capture.pieces import count_piece
 from hypersum.capture.sample import Query
-from hypersum.capture.writers import Overwritten, State
 from hypersum.errors import HypersumError, NotFound, Refused
 from hypersum.paths import exists, is_file
 from hypersum.plan import records
@@ -39,6 +38,7 @@ from hypersum.store.blob_names import new_owner
 from hypersum.store.blobs import Blobs
 from hypersum.store.format1 import OldReceipt
 from hypersum.store.originals import count_again, identities_of, open_original, search_original, start_of
+from hypersum.tap.disk.writers import Overwritten, State
 from hypersum.work.adding import perform
 from hypersum.work.pieces import Packer, Recount
 from hypersum.work.site import all_of

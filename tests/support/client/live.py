@@ -6,13 +6,12 @@ from collections import Counter
 import pytest
 
 from hypersum.client.cluster import Cluster
-from hypersum.client.send import open_files
-from hypersum.client.send.sending import Sender
-from hypersum.client.send.watch import Watcher
-from hypersum.client.spool import appends
-from hypersum.client.spool.notes_file import state_folder
 from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.protocol import api
+from hypersum.tap import appends, follow
+from hypersum.tap.sender import Sender
+from hypersum.tap.state import state_folder
+from hypersum.tap.watch import Watcher
 from tests.capture import forms
 from tests.client.commands import cells_of
 
@@ -82,7 +81,7 @@ class Tap:
         shutil.rmtree(state_folder())
         self.restart()
 
-    def wait(self, seconds=open_files.APPEND_S + 1, steps=5):
+    def wait(self, seconds=follow.APPEND_S + 1, steps=5):
         for _ in range(steps):
             self.watcher.step()
             self.now_s += seconds / (steps - 1)

@@ -1,7 +1,7 @@
 """Whether a watcher signs a day off."""
 
-from hypersum.client.spool import files
 from hypersum.protocol import api
+from hypersum.tap.disk import files
 
 
 def signs_off(tap):

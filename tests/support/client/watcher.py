@@ -4,10 +4,10 @@ import os
 
 import pytest
 
-from hypersum.client.send import watch
-from hypersum.client.send.sending import Sender
 from hypersum.periods import start_s
 from hypersum.plan.receipt import Ack
+from hypersum.tap import watch
+from hypersum.tap.sender import Sender
 from tests.capture import forms
 from tests.client.commands import Traffic, write
 from tests.client.spools import NotingCluster

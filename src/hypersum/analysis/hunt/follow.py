@@ -30,13 +30,13 @@ from hypersum.analysis.selection import Selection
 from hypersum.analysis.threads import helpers
 from hypersum.analysis.view import View
 from hypersum.client.cluster import Cluster
-from hypersum.client.send.watch import DENIED_S
 from hypersum.errors import Denied, HypersumError
 from hypersum.paths import for_sqlite
 from hypersum.periods import HOURS, parse_day
 from hypersum.protocol import api
 from hypersum.store.folder import Folder
 from hypersum.store.source import Source
+from hypersum.tap.watch import DENIED_S
 
 PAUSE_S = 3.0
 PATIENCE_S = 5.0  # A whole hunt is waited for so long, unless its day's last was slow.

@@ -9,9 +9,9 @@ from dataclasses import dataclass
 from itertools import accumulate
 from typing import BinaryIO, Protocol, Self
 
-from hypersum.capture.writers import Overwritten, State
 from hypersum.native import _loops
 from hypersum.protocol import stripes
+from hypersum.tap.disk.writers import Overwritten, State
 
 CHUNK_BYTES = 1 << 18  # Small enough to be still in the core's cache when it is encrypted.
 SPOOL_MEMORY_BYTES = 1 << 20

@@ -20,32 +20,32 @@ from pathlib import Path
 from queue import Empty, SimpleQueue
 from typing import TypeVar
 
-from hypersum.capture.files import find_captures, uncompressed_name
 from hypersum.capture.names import tap_in
-from hypersum.capture.writers import Past, is_written_from
 from hypersum.client.net.threads import meanwhile
 from hypersum.client.net.transport import Untrusted
-from hypersum.client.send.compressed import Compressing
-from hypersum.client.send.open_files import Following, Unsent
-from hypersum.client.send.removal import Removal
-from hypersum.client.send.reopening import Reopening
-from hypersum.client.send.reports import heedless
-from hypersum.client.send.sending import Outcome, Sender, Vanished
-from hypersum.client.send.workers import in_background
-from hypersum.client.spool import files as tapfiles
-from hypersum.client.spool.day_end import MovingOn
-from hypersum.client.spool.files import AHEAD_S, ANY_TAP, IDLE_S, RETRY_S, SETTLE_S, Stamp, day_at
-from hypersum.client.spool.notes import SentLog
-from hypersum.client.spool.notes_file import NotesFile
-from hypersum.client.spool.openings import forms_of
-from hypersum.client.spool.removed_files import SentByHand
-from hypersum.client.spool.rotations import Rotations
-from hypersum.client.spool.unfinished import VANISHED, Unfinished, survey
-from hypersum.client.spool.unsent_files import Owed, Sight
-from hypersum.client.spool.watched import WatchedFile
 from hypersum.errors import Busy, Denied, HypersumError, NotFound, Refused, Unavailable
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.receipt import Ack
+from hypersum.tap.compressed import Compressing
+from hypersum.tap.day_end import MovingOn
+from hypersum.tap.disk import files as tapfiles
+from hypersum.tap.disk.files import AHEAD_S, ANY_TAP, IDLE_S, RETRY_S, SETTLE_S, Stamp, day_at
+from hypersum.tap.disk.listing import find_captures, uncompressed_name
+from hypersum.tap.disk.openings import forms_of
+from hypersum.tap.disk.unfinished import VANISHED, Unfinished, survey
+from hypersum.tap.disk.writers import Past, is_written_from
+from hypersum.tap.follow import Following, Unsent
+from hypersum.tap.notes import SentLog
+from hypersum.tap.notes_file import NotesFile
+from hypersum.tap.removal import Removal
+from hypersum.tap.removed_files import SentByHand
+from hypersum.tap.reopening import Reopening
+from hypersum.tap.reports import heedless
+from hypersum.tap.rotations import Rotations
+from hypersum.tap.sender import Outcome, Sender, Vanished
+from hypersum.tap.unsent_files import Owed, Sight
+from hypersum.tap.watched import WatchedFile
+from hypersum.tap.workers import in_background
 
 T = TypeVar("T")
 SCAN_S = 0.5

@@ -9,19 +9,19 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from math import inf
 from pathlib import Path
 
-from hypersum.capture.files import uncompressed_name
-from hypersum.client.send.open_files import Following
-from hypersum.client.send.reopening import Reopening
-from hypersum.client.send.sending import Sender
-from hypersum.client.spool import files as tapfiles
-from hypersum.client.spool.files import LATE_S, RETRY_S, SETTLE_S, Stamp
-from hypersum.client.spool.notes import SentLog
-from hypersum.client.spool.rotations import Span, captures_of, may_be_latest
-from hypersum.client.spool.unsent_files import Beginning, Owed, Sight
-from hypersum.client.spool.watched import WatchedFile
 from hypersum.errors import HypersumError
 from hypersum.periods import DAY_S
 from hypersum.plan.receipt import Parent
+from hypersum.tap.disk import files as tapfiles
+from hypersum.tap.disk.files import LATE_S, RETRY_S, SETTLE_S, Stamp
+from hypersum.tap.disk.listing import uncompressed_name
+from hypersum.tap.follow import Following
+from hypersum.tap.notes import SentLog
+from hypersum.tap.reopening import Reopening
+from hypersum.tap.rotations import Span, captures_of, may_be_latest
+from hypersum.tap.sender import Sender
+from hypersum.tap.unsent_files import Beginning, Owed, Sight
+from hypersum.tap.watched import WatchedFile
 
 CONFIRMED_S = 3.0  # How long the cluster's word allows a file's removal.
 CLOSING_S = 3.0  # The kernel may keep a packet from its writer for a second or two.

@@ -17,15 +17,15 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.capture.compression import MAGIC_BYTES, Content, codec_of
-from hypersum.capture.files import uncompressed_name
-from hypersum.client.spool.copies import Copy
-from hypersum.client.spool.files import AHEAD_S, ANY_TAP, Stamp, day_at, is_set_aside
-from hypersum.client.spool.folders import Folder
-from hypersum.client.spool.notes import SentLog, Table
-from hypersum.client.spool.notes_file import DEBTS
-from hypersum.client.spool.openings import first_packets, may_be_one, share_only_a_filler
 from hypersum.errors import HypersumError
 from hypersum.plan.receipt import Ack
+from hypersum.tap.copies import Copy
+from hypersum.tap.disk.files import AHEAD_S, ANY_TAP, Stamp, day_at, is_set_aside
+from hypersum.tap.disk.listing import uncompressed_name
+from hypersum.tap.disk.openings import first_packets, may_be_one, share_only_a_filler
+from hypersum.tap.folders import Folder
+from hypersum.tap.notes import SentLog, Table
+from hypersum.tap.notes_file import DEBTS
 
 KEPT_CAPTURES = 10_000  # Sent ones that have left the folder.
 KEPT_COPIES = 64  # Sent ones with one first time, which a filler gives to all of a tap's files.

@@ -14,10 +14,10 @@ from functools import cache
 from pathlib import Path
 
 from hypersum.capture.sample import US
-from hypersum.client.spool.files import LATE_S, day_at
-from hypersum.client.spool.notes import SentLog, Table
-from hypersum.client.spool.watched import WatchedFile
 from hypersum.periods import DAY_S
+from hypersum.tap.disk.files import LATE_S, day_at
+from hypersum.tap.notes import SentLog, Table
+from hypersum.tap.watched import WatchedFile
 
 REMEMBERED_S = 7 * DAY_S
 SILENT_S = DAY_S  # After this long, a writer is taken to have ended.

@@ -20,21 +20,21 @@ from xxhash import xxh3_64_intdigest, xxh3_128
 from hypersum.capture import names
 from hypersum.capture.census import SHARED_START
 from hypersum.capture.compression import Content
-from hypersum.capture.files import uncompressed_name
-from hypersum.capture.writers import Overwritten, Past, is_local
 from hypersum.client.net.transport import Untrusted
-from hypersum.client.send.sending import Sender
-from hypersum.client.send.workers import each
-from hypersum.client.spool import files
-from hypersum.client.spool.appends import NO_RECORDS, Append, Chain
-from hypersum.client.spool.day_end import MovingOn
-from hypersum.client.spool.files import IDLE_S, LATE_S, RETRY_S, SETTLE_S, Stamp, day_at
-from hypersum.client.spool.notes import Mark, SentLog
-from hypersum.client.spool.unsent_files import Owed
 from hypersum.client.upload.driver import Unfit
 from hypersum.errors import ChainEnded, Corrupt, Denied, HypersumError, PartlyCounted, Refused, Unavailable
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.receipt import Parent
+from hypersum.tap.appends import NO_RECORDS, Append, Chain
+from hypersum.tap.day_end import MovingOn
+from hypersum.tap.disk import files
+from hypersum.tap.disk.files import IDLE_S, LATE_S, RETRY_S, SETTLE_S, Stamp, day_at
+from hypersum.tap.disk.listing import uncompressed_name
+from hypersum.tap.disk.writers import Overwritten, Past, is_local
+from hypersum.tap.notes import Mark, SentLog
+from hypersum.tap.sender import Sender
+from hypersum.tap.unsent_files import Owed
+from hypersum.tap.workers import each
 
 T = TypeVar("T")
 APPEND_S = 3.0  # With a round every four seconds, this puts a packet in a snapshot within ten.

@@ -20,11 +20,11 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from hypersum.capture.files import uncompressed_name
-from hypersum.client.spool.copies import Copy
-from hypersum.client.spool.files import ANY_TAP, day_at
-from hypersum.client.spool.folders import Folder, Folders
-from hypersum.client.spool.notes_file import (
+from hypersum.tap.copies import Copy
+from hypersum.tap.disk.files import ANY_TAP, day_at
+from hypersum.tap.disk.listing import uncompressed_name
+from hypersum.tap.folders import Folder, Folders
+from hypersum.tap.notes_file import (
     DEBTS,
     NAME,
     OWNER,

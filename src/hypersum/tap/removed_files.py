@@ -12,9 +12,9 @@ from pathlib import Path
 
 import msgspec
 
-from hypersum.client.spool.files import Stamp
-from hypersum.client.spool.notes_file import state_folder
-from hypersum.client.spool.unsent_files import Sight, length_of
+from hypersum.tap.disk.files import Stamp
+from hypersum.tap.state import state_folder
+from hypersum.tap.unsent_files import Sight, length_of
 
 MOST_BYTES = 2**23  # Some 40,000 files. Then it begins again.
 

@@ -15,10 +15,10 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from hypersum.client.spool.files import IDLE_S, LATE_S
-from hypersum.client.spool.notes import SentLog, Table
-from hypersum.client.spool.unsent_files import Beginning, Sight
 from hypersum.plan.receipt import Ack
+from hypersum.tap.disk.files import IDLE_S, LATE_S
+from hypersum.tap.notes import SentLog, Table
+from hypersum.tap.unsent_files import Beginning, Sight
 
 KEPT_SPANS = 4096  # Several rotations of hundreds of writers.
 LONGEST_WAIT_S = 3600  # By default a day is published after this long in any case.

@@ -23,14 +23,14 @@ from hypersum.capture.appends import WholeRecords
 from hypersum.capture.census import SHARED_START, HourCount
 from hypersum.capture.compression import codec_of
 from hypersum.capture.cursor import read_packets
-from hypersum.capture.writers import HEAD_BYTES, Overwritten, Past, Progress, has_any_writer
 from hypersum.client.net.threads import meanwhile
-from hypersum.client.spool.files import IDLE_S, Stamp
-from hypersum.client.spool.notes import Mark
-from hypersum.client.spool.unsent_files import Sight
 from hypersum.errors import Corrupt, InvariantError, Refused
 from hypersum.plan.file_runs import Runs, real_runs, runs_with
 from hypersum.plan.receipt import Ack, Parent
+from hypersum.tap.disk.files import IDLE_S, Stamp
+from hypersum.tap.disk.writers import HEAD_BYTES, Overwritten, Past, Progress, has_any_writer
+from hypersum.tap.notes import Mark
+from hypersum.tap.unsent_files import Sight
 from hypersum.work.pieces import first_carry
 
 READ_BYTES = 2**19

@@ -8,8 +8,8 @@ from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 
-from hypersum.client.spool.files import IDLE_S, day_at, day_reached
 from hypersum.periods import DAY_S, start_s
+from hypersum.tap.disk.files import IDLE_S, day_at, day_reached
 
 # A copier may bring the same files at each run. Once one has come so often in a day, a whole run has begun
 # in that day and ended, so the next runs bring nothing of the days before.

@@ -11,10 +11,10 @@ from pathlib import Path
 from typing import NamedTuple
 
 from hypersum.capture.census import SHARED_START, WINDOW_PACKETS, HourCount
-from hypersum.client.spool.files import LATE_S, Stamp
 from hypersum.errors import HypersumError
 from hypersum.periods import DAY_S, day_of
 from hypersum.plan.strays import stray_hours
+from hypersum.tap.disk.files import LATE_S, Stamp
 
 IDENTITY_DIGITS = 32
 

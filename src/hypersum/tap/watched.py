@@ -4,11 +4,11 @@ from dataclasses import dataclass
 from math import inf
 from typing import Literal
 
-from hypersum.capture.writers import Past
-from hypersum.client.spool.files import Stamp
-from hypersum.client.spool.notes import Mark
-from hypersum.client.spool.unsent_files import Sight
 from hypersum.plan.receipt import Ack
+from hypersum.tap.disk.files import Stamp
+from hypersum.tap.disk.writers import Past
+from hypersum.tap.notes import Mark
+from hypersum.tap.unsent_files import Sight
 
 
 @dataclass

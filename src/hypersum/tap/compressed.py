@@ -16,11 +16,11 @@ import zstandard
 from xxhash import xxh3_64_intdigest
 
 from hypersum.capture.compression import MAX_RATIO, codec_of
-from hypersum.capture.writers import Overwritten
-from hypersum.client.send.workers import each
 from hypersum.client.upload.bodies import FileSource
 from hypersum.protocol.cutting import is_small
 from hypersum.protocol.uploads import TINY_BYTES
+from hypersum.tap.disk.writers import Overwritten
+from hypersum.tap.workers import each
 
 FRAME_BYTES = 2**21  # Of the file.
 HELD_BYTES = 144 * 2**20  # Of frames: a stripe that is being sent, and the next.

@@ -19,11 +19,12 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from hypersum.client.spool.files import identity_of, numbers_of, split_at_process
-from hypersum.client.spool.folders import Folders
 from hypersum.paths import for_sqlite, real_path
 from hypersum.protocol.config import ClientConfig
 from hypersum.store import durable
+from hypersum.tap.disk.files import identity_of, numbers_of, split_at_process
+from hypersum.tap.folders import Folders
+from hypersum.tap.state import state_folder
 
 SCHEMA = """
 PRAGMA journal_mode = WAL;
@@ -50,10 +51,6 @@ _STARTED_FIELD = 19  # In /proc/PID/stat, after the program's name.
 
 Rows = dict[str, list[Any]]  # By table.
 Entries = dict[tuple[str, bytes], bytes]  # By kind and key.
-
-
-def state_folder() -> Path:
-    return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "hypersum"
 
 
 class Owner(msgspec.Struct, frozen=True):

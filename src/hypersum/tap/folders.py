@@ -8,8 +8,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from hypersum.capture import names
-from hypersum.client.spool.files import identity_of
 from hypersum.paths import real_path
+from hypersum.tap.disk.files import identity_of
 
 
 class Folder(NamedTuple):

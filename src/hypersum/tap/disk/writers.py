@@ -16,9 +16,9 @@ from enum import Enum, auto
 from pathlib import Path
 from typing import NamedTuple
 
-from hypersum.capture import nfs
 from hypersum.errors import HypersumError
 from hypersum.paths import unescaped_path
+from hypersum.tap.disk import nfs
 
 # A lease knows only of writers that come through the same kernel inode. On NFS, SMB and FUSE, others may not.
 LOCAL_FILE_SYSTEMS = {

@@ -19,15 +19,15 @@ from typing import Generic, NamedTuple, TypeVar
 import msgspec
 
 from hypersum.capture.census import SHARED_START
-from hypersum.client.spool.files import ANY_TAP, Disk, Stamp
-from hypersum.client.spool.holds import join_holds
-from hypersum.client.spool.notes_file import HOLDS, OWNER, UNREAD, Entries, NotesFile, Rows
-from hypersum.client.spool.openings import IDENTITY_DIGITS, forms_of
 from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
 from hypersum.plan.deleted_files import digest_with
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol import api
+from hypersum.tap.disk.files import ANY_TAP, Disk, Stamp
+from hypersum.tap.disk.openings import IDENTITY_DIGITS, forms_of
+from hypersum.tap.holds import join_holds
+from hypersum.tap.notes_file import HOLDS, OWNER, UNREAD, Entries, NotesFile, Rows
 
 CATCH_UP_S = 10.0
 KEPT_MARKS = 1000  # The latest. A file needs its mark only until it is closed and compressed.

@@ -9,18 +9,18 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from hypersum.capture.files import (
+from hypersum.paths import real_path
+from hypersum.periods import DAY_S, start_s
+from hypersum.tap.disk import files
+from hypersum.tap.disk.files import IDLE_S, LATE_S, Stamp
+from hypersum.tap.disk.listing import (
     DANGLING,
     is_like_a_capture,
     is_named_as_a_file,
     reason_to_skip,
     skipped_files,
 )
-from hypersum.client.spool import files
-from hypersum.client.spool.files import IDLE_S, LATE_S, Stamp
-from hypersum.client.spool.openings import opening_of
-from hypersum.paths import real_path
-from hypersum.periods import DAY_S, start_s
+from hypersum.tap.disk.openings import opening_of
 
 VANISHED = "has just been renamed or removed: let the copying end"
 

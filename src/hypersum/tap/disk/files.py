@@ -15,11 +15,11 @@ from itertools import count, takewhile
 from pathlib import Path
 from typing import NamedTuple
 
-from hypersum.capture.files import chunks_of, uncompressed_name
-from hypersum.capture.writers import HEAD_BYTES, has_any_writer
 from hypersum.errors import HypersumError, Refused
 from hypersum.paths import real_path
 from hypersum.periods import day_of
+from hypersum.tap.disk.listing import chunks_of, uncompressed_name
+from hypersum.tap.disk.writers import HEAD_BYTES, has_any_writer
 
 # tcpdump rotates only when a packet comes, so a quiet tap's file can stay open for days. One that can't
 # be followed is sent as it is after this long, and again if it grows.
