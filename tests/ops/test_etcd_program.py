@@ -162,5 +162,5 @@ def test_a_folder_goes_to_a_newer_etcd_only_by_the_steps_that_its_makers_support
                 offer("3.6.9")
         run_on("3.5.26")
         offer("3.6.9")
-        with pytest.raises(HypersumError, match=r"first run .* 3\.6\.0 or a later"):
-            offer("3.7.0")
+        with pytest.raises(HypersumError, match="step down"):
+            offer("3.4.23")

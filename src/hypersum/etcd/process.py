@@ -31,7 +31,13 @@ POLL_S = 0.02
 # With an older or an unsound one, a crash can lose a write, or leave members with different data.
 OLDEST_VERSION = (3, 4, 21)
 UNSOUND_VERSIONS = [(3, 5, patch) for patch in range(6)]
-LAST_STEP_TO_3_6 = (3, 5, 26)  # Earlier ones keep changes of members where 3.6 doesn't read them.
+# Each series that a node starts on, and the oldest release of the series before whose folder it can take.
+# Before 3.5.26, changes of members are kept where 3.6 doesn't read them.
+STEPS_FROM: dict[tuple[int, ...], tuple[int, ...]] = {
+    (3, 4): (3, 3, 0),
+    (3, 5): (3, 4, 0),
+    (3, 6): (3, 5, 26),
+}
 VERSION_S = 60.0
 
 # Asks the kernel for SIGKILL when the parent dies, checks that it hasn't already, and becomes etcd.
@@ -59,26 +65,35 @@ def read_version(program: str) -> tuple[int, ...]:
     if not (found := re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", said)):
         raise HypersumError(f"{program}: isn't etcd, since --version says {said[:100]!r}; set etcd_program")
     if (version := tuple(map(int, found.groups()))) < OLDEST_VERSION:
-        oldest = ".".join(map(str, OLDEST_VERSION))
-        raise HypersumError(f"{program}: is etcd {'.'.join(found.groups())}; install {oldest} or newer")
-    if version in UNSOUND_VERSIONS:
         raise HypersumError(
-            f"{program}: is etcd {'.'.join(found.groups())}, which can lose writes; upgrade it"
+            f"{program}: is etcd {_dotted(version)}; install {_dotted(OLDEST_VERSION)} or newer"
         )
+    if version in UNSOUND_VERSIONS:
+        raise HypersumError(f"{program}: is etcd {_dotted(version)}, which can lose writes; upgrade it")
     return version
 
 
 def require_step(program: str, last: tuple[int, ...]) -> tuple[int, ...]:
     """Return the program's version, if it can take over a folder from the `last`, which may be unknown."""
-    version = read_version(program)
-    needed = LAST_STEP_TO_3_6 if version[:2] == (3, 6) else (version[0], version[1] - 1, 0)
-    if last and last < needed:
-        new, old, step = (".".join(map(str, one)) for one in (version, last, needed))
-        raise HypersumError(
-            f"{program}: is etcd {new}, and this node last ran on {old}: first run every control node on "
-            f"{step} or a later release of that series"
+    series = (version := read_version(program))[:2]
+    if series == last[:2]:  # Even one that is not listed, since a folder can't go back.
+        return version
+    if series < last[:2]:
+        fault = f"and this node last ran on {_dotted(last)}: etcd can't step down, so put that series back"
+    elif series not in STEPS_FROM:
+        fault = f"which is newer than this hypersum knows: install {_dotted(max(STEPS_FROM))} or older"
+    elif last and last < STEPS_FROM[series]:
+        fault = (
+            f"and this node last ran on {_dotted(last)}: first run every control node on "
+            f"{_dotted(STEPS_FROM[series])} or a later release of that series"
         )
-    return version
+    else:
+        return version
+    raise HypersumError(f"{program}: is etcd {_dotted(version)}, {fault}")
+
+
+def _dotted(version: tuple[int, ...]) -> str:
+    return ".".join(map(str, version))
 
 
 def command(program: str, flags: Mapping[str, object]) -> list[str]:
