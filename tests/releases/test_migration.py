@@ -9,7 +9,7 @@ import sqlite3
 import subprocess
 import time
 from collections import Counter
-from contextlib import closing
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
@@ -34,6 +34,7 @@ from tests.releases import history
 from tests.releases.archives import unpack
 from tests.releases.history import DELETED, EXPIRED, MISCOUNTED, NEXT, UNPUBLISHED
 from tests.releases.stores import SETTINGS, make_blank_cluster
+from tests.support.permissions import HEEDING_MODES, unreadable
 
 MIDNIGHT = forms.bulk_cells(history.SECONDS, history.SOURCES)
 
@@ -147,6 +148,24 @@ def test_a_folder_is_read_as_it_is_and_migrated_by_the_next_build(files_are_gone
         assert f"{MISCOUNTED} is published again" in told.err
         assert cells_of("build", MISCOUNTED) == Traffic(MISCOUNTED, 1000).cells()
     run("verify", f"{EXPIRED}..{MISCOUNTED}", "--deep", "--store", "build")
+
+
+@pytest.mark.parametrize("closed", ["the folder", "the files"])
+def test_a_folder_is_not_migrated_as_if_captures_that_cannot_be_read_were_gone(closed):
+    command = [
+        *COMMAND,
+        "build",
+        write(Path("c/grown.pcap"), Traffic(EXPIRED, 1000).pcap()),
+        "--out",
+        "build",
+    ]
+    with ExitStack() as stack:
+        for path in [Path("captures")] if closed == "the folder" else list(Path("captures").rglob("*.*")):
+            stack.enter_context(unreadable(path))
+        refused = subprocess.run([*HEEDING_MODES, *command], capture_output=True, text=True)
+    assert refused.returncode == 1 and "captures/" in refused.stderr
+    subprocess.run(command, check=True)
+    assert cells_of("build", MISCOUNTED) == Traffic(MISCOUNTED, 1000).cells()
 
 
 def lose(directory, *patterns):

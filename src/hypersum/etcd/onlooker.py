@@ -42,6 +42,20 @@ def chosen(members: Iterable[Member]) -> list[str]:
     return list(filter(None, chain.from_iterable(zip_longest(*zones.values()))))[:ONLOOKERS]
 
 
+async def recall(folder: Path) -> Progress:
+    """Return the saved memory, once it can be read. A blank one would tell members that nothing is known."""
+    is_told = False
+    while True:
+        try:
+            is_saved = await asyncio.to_thread(exists, folder)
+            return await asyncio.to_thread(etcd_folder.recorded, folder) if is_saved else Progress()
+        except OSError as error:
+            if not is_told:
+                log.warning("this node reminds no etcd member until it can read its record: %s", error)
+            is_told = True
+        await asyncio.sleep(LOOK_EVERY_S)
+
+
 async def look_on(
     config: ClusterConfig, folder: Path, ssl_context: ssl.SSLContext, is_chosen: Callable[[], bool | None]
 ) -> NoReturn:
@@ -55,11 +69,8 @@ async def look_on(
                 return parse(await gateway.fetch("POST", url, body, headers), Advert)
         return None
 
-    memory = saved = Progress()
-    with contextlib.suppress(OSError):
-        if await asyncio.to_thread(exists, folder):
-            memory = saved = await asyncio.to_thread(etcd_folder.recorded, folder)
     try:
+        memory = saved = await recall(folder)
         while True:
             if (is_wanted := is_chosen()) or (is_wanted is None and memory.founding):
                 adverts = await asyncio.gather(*(remind(one.address, memory) for one in config.etcd_members))

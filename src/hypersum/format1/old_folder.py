@@ -4,12 +4,13 @@ The new catalog is written beside the old one and then takes its name, so a kill
 """
 
 import asyncio
+import os
 import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from hypersum.errors import NotFound, Refused
+from hypersum.errors import HypersumError, NotFound, Refused
 from hypersum.format1.migrating import migrate_day
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Segment
@@ -33,8 +34,14 @@ class _OldFolder:
     async def capture(self, receipt: OldReceipt) -> Segment | None:
         if (digest := receipt.census.digest) not in self._segments:
             self._segments[digest] = None
-            with suppress(NotFound, Refused, OSError):
-                self._segments[digest] = await self._crew.take_old(receipt)
+            try:
+                with suppress(NotFound, Refused):
+                    self._segments[digest] = await self._crew.take_old(receipt)
+            except OSError as error:  # The migration would record for good that the file is gone.
+                raise HypersumError(
+                    f"{os.fsdecode(receipt.path or b'')}: {error.strerror}, and the folder's migration must "
+                    "count it again: make it readable, or move it away to keep its counts as they are"
+                ) from error
         return self._segments[digest]
 
     async def adopt(self, ref: Ref, prefix: str) -> Ref:
