@@ -9,6 +9,7 @@ import sqlite3
 import subprocess
 import sys
 from pathlib import Path
+from select import select
 
 import pytest
 
@@ -172,10 +173,7 @@ def test_a_pipe_that_does_not_block_is_read_to_its_end(store):
     with subprocess.Popen([*COMMAND, "build", "-", "--out", store, "--jobs", "1"], stdin=reading) as process:
         with os.fdopen(writing, "wb", 0) as pipe:
             pipe.write(first := TRAFFIC.pcap(200))
-            wait_for(
-                lambda: process.poll() is not None or any(p.stat().st_size for p in store.glob("drafts/*")),
-                "a read",
-            )
+            wait_for(lambda: process.poll() is not None or not select([reading], [], [], 0)[0], "a read")
             pipe.write(TRAFFIC.pcap()[len(first) :])
         assert process.wait(60) == 0
     os.close(reading)

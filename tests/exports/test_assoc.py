@@ -8,7 +8,6 @@ import sys
 from collections import Counter
 from functools import cache, reduce
 
-import graphblas
 import numpy as np
 import pytest
 from msgspec.structs import asdict, astuple
@@ -20,6 +19,8 @@ from tests.analysis import oracle
 from tests.analysis.stores import ARP, publish, write_captures
 from tests.exports.samples import DAY, in_order, random_cells, view_of
 from tests.exports.samples import hypersum as run
+
+graphblas = pytest.importorskip("graphblas")
 
 HOSTS = [f"10.{a}.0.{b}" for a in (0, 200) for b in range(6)] + ["0.0.0.0", "255.255.255.255"]
 HOSTS6 = ["::", "::1", "2001:db8::7", "2001:db8:1::7", "ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff"]

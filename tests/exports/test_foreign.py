@@ -6,7 +6,6 @@ import json
 import os
 import tarfile
 
-import graphblas
 import numpy as np
 import pandas
 import pyarrow.parquet
@@ -22,6 +21,8 @@ from hypersum.errors import HypersumError
 from tests.exports.samples import DAY, in_order, view_of
 from tests.exports.samples import hypersum as run
 from tests.support.exports.sample_day import HOURS, IPV4
+
+graphblas = pytest.importorskip("graphblas")
 
 
 def challenge_tar(path, windows):

@@ -339,6 +339,7 @@ with ThreadPoolExecutor(len(ways_in)) as threads:
 
 
 def test_threads_start_graphblas_once(tmp_path):
+    pytest.importorskip("graphblas")
     run("export", DAY, "--out", tmp_path / "day.grb", "--store", store := publish(tmp_path, TRAFFIC))
     command = [sys.executable, "-c", STARTING_SCRIPT, store, tmp_path / "day.grb"]
     subprocess.run(command, cwd=Path(__file__).parents[2], check=True, timeout=300)

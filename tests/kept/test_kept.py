@@ -196,8 +196,7 @@ def test_only_the_capture_with_a_rare_host_is_read(store, tmp_path):
 
 
 def graphblas_quantities(own):
-    import graphblas as gb
-
+    gb = pytest.importorskip("graphblas")
     index = {address: n for n, address in enumerate({end for p in own for end in (p.src, p.dst)})}
     matrix = gb.Matrix.from_coo(
         [index[p.src] for p in own], [index[p.dst] for p in own], [1] * len(own), dup_op="plus"

@@ -2,7 +2,6 @@
 
 import random
 
-import graphblas as gb
 import pytest
 
 from hypersum.matrix.add import add_tiles
@@ -11,6 +10,8 @@ from hypersum.matrix.keys import FIRST, LAST, Section
 from hypersum.matrix.summary import merge
 from hypersum.matrix.tile import decode, encode
 from tests.matrix.oracle import items, random_matrix, split, to_cells
+
+gb = pytest.importorskip("graphblas")
 
 
 @pytest.mark.parametrize("section", [Section.SRC4, Section.SRC6])

@@ -63,6 +63,7 @@ def test_no_report_calls_bytes_packets(store, tmp_path):
     (groups := tmp_path / "groups.csv").write_text("0.0.0.0/0,old\n::/0,new\n")
     assert day.group(groups).to_pandas()["bytes"].sum() == day.sum()
     ipv4 = day["0.0.0.0/0", :]
+    pytest.importorskip("graphblas")
     for matrix in ipv4.to_graphblas(), ipv4.to_scipy():
         assert hypersum.read(matrix).to_arrow() == ipv4.to_arrow()
 

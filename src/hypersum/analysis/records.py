@@ -49,4 +49,5 @@ def extra(module: str) -> Any:
         return library
     except ModuleNotFoundError as error:
         remedy = "run `pip install '.[algebra]'` in hypersum's folder"
+        remedy += ", with Python 3.13 or older" * (module == "graphblas")
         raise MissingExtra(f"{error.name} is not installed: {remedy}") from None

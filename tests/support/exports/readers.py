@@ -3,7 +3,7 @@
 import csv
 import io
 
-import graphblas
+import pytest
 
 from tests.exports.samples import spell
 
@@ -15,6 +15,7 @@ def read_csv(path):
 
 
 def read_grb(path):
+    graphblas = pytest.importorskip("graphblas")
     matrix = graphblas.Matrix.ss.deserialize(path.read_bytes())
     assert (matrix.shape, matrix.dtype) == ((2**32, 2**32), graphblas.dtypes.UINT64)
     triples = numeric(*matrix.to_coo())
