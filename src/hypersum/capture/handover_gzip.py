@@ -7,7 +7,6 @@ Where it arrives at the start of a recipe, that is followed instead, and the lib
 So the library still reads each header, each end and every block that our own decoder has declined.
 """
 
-import ctypes
 import platform
 import re
 import struct
@@ -16,9 +15,28 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 import zstandard
-from isal import ISAL_VERSION, igzip_lib, isal_zlib
+from isal import ISAL_VERSION, isal_zlib
 
 from hypersum.capture.handover import NoHandOver, OpenMember, PieceEnd
+from hypersum.capture.isal_state import (
+    BEFORE_HEADER,
+    BITS,
+    BLOCK_STATE,
+    CRC,
+    FINISHED,
+    IN_HEADER,
+    IN_STORED_BLOCK,
+    READ_IN,
+    SIZES,
+    STATE_BYTES,
+    TMP_IN,
+    TMP_IN_SIZE,
+    TMP_OUT,
+    TOTAL_OUT,
+    WRONG_CHECKSUM,
+    inflate,
+    new_state,
+)
 from hypersum.capture.recipes import Declined, History, Recipe
 from hypersum.capture.streams import Buffers, Chunk, CutShort, Input, not_cut, undecodable
 from hypersum.native import _loops
@@ -26,16 +44,7 @@ from hypersum.native import _loops
 STEP_BYTES = 128 << 10
 HEADER_BYTES = 72 << 10  # An extra field of 64 KiB, a name and a comment. ISA-L needs it in one call.
 
-_ISAL = ctypes.CDLL(igzip_lib.__file__)
-_INFLATE = ctypes.cast(_ISAL.isal_inflate, ctypes.c_void_p).value or 0
 _TAG = f"ISA-L {ISAL_VERSION} {platform.machine()}\n".encode()
-_STATE_BYTES = igzip_lib.IgzipDecompressor.__basicsize__  # That object contains the structure.
-
-# Offsets in `struct inflate_state` of igzip_lib.h.
-_READ_IN, _BLOCK_STATE, _CRC_FLAG, _TMP_IN_SIZE, _TMP_IN, _TMP_OUT = 24, 21160, 21172, 21206, 21216, 21544
-_BITS, _SIZES = struct.Struct("=Q4xi"), struct.Struct("=hii")
-_TOTAL_OUT, _IN_STORED_BLOCK, _FINISHED, _WRONG_CHECKSUM = 12, 2, 5, -6
-_CRC, _BEFORE_HEADER, _IN_HEADER = 21176, 0, 1  # The last two are states at a block's header.
 _FIXED_HEADER_BYTES, _SIZE_BYTES = 10, 4
 _MOST_OWN_ZEROS = 16  # An empty member ends in nine.
 _MOST_ASTRAY_BYTES = 128 << 10  # By chance, one cut in 16,000 ends with a size as near as this.
@@ -79,8 +88,8 @@ def _last_content(source: Input, inflater: "_Inflater", start: bytes) -> bytes:
             source.release(count)
             source.take()
             return content
-        if inflater.status == _WRONG_CHECKSUM and count < _SIZE_BYTES:  # The zeros have spared the checksum.
-            raise undecodable(source, _FAULTS[_WRONG_CHECKSUM])
+        if inflater.status == WRONG_CHECKSUM and count < _SIZE_BYTES:  # The zeros have spared the checksum.
+            raise undecodable(source, _FAULTS[WRONG_CHECKSUM])
         if inflater.status:
             break
     if zeros < _SIZE_BYTES and not stored:
@@ -118,43 +127,40 @@ def _step(source: Input, least: int = 1) -> int:
 class _Inflater:
     def __init__(self, source: Input, saved: bytes | None) -> None:
         self._source = source
-        self._state = bytearray(_STATE_BYTES)
         self._least = 1 if saved else HEADER_BYTES
         self._drained = True
         self.data = self.recent = memoryview(b"")  # What is left of the latest step's input, and all of it.
         self.status = 0
         self.recipe: Recipe | None = None  # The one that starts where `data` ends.
         if saved is None:
-            _ISAL.isal_inflate_init(ctypes.byref(ctypes.c_char.from_buffer(self._state)))
-            self._state[_CRC_FLAG] = igzip_lib.DECOMP_GZIP
+            self._state = new_state()
         elif is_own_state(saved):
-            state = zstandard.decompress(saved[len(_TAG) :])
-            self._state[: len(state)] = state
+            self._state = bytearray(zstandard.decompress(saved[len(_TAG) :]).ljust(STATE_BYTES, b"\0"))
         else:
             raise NoHandOver(f"the decoder's carry is not of this machine's {_TAG.decode().strip()}")
 
     @property
     def finished(self) -> bool:
-        return self._state[_BLOCK_STATE] == _FINISHED
+        return self._state[BLOCK_STATE] == FINISHED
 
     @property
     def is_in_stored_block(self) -> bool:
-        return self._state[_BLOCK_STATE] == _IN_STORED_BLOCK
+        return self._state[BLOCK_STATE] == IN_STORED_BLOCK
 
     @property
     def size(self) -> int:
         """Of the content so far, modulo 2^32."""
-        return int(struct.unpack_from("=I", self._state, _TOTAL_OUT)[0])
+        return int(struct.unpack_from("=I", self._state, TOTAL_OUT)[0])
 
     def take_zero(self) -> bytes:
         out = memoryview(bytearray(_HISTORY_BYTES))
-        self.status, _, written = _loops.inflate(_INFLATE, self._state, memoryview(b"\0"), out)
+        self.status, _, written = inflate(self._state, memoryview(b"\0"), out)
         return bytes(out[:written])
 
     def readinto(self, buffer: memoryview) -> int:
         size = 0
         while size < len(buffer) and not self.status and not self.finished and self._supplied():
-            self.status, read, written = _loops.inflate(_INFLATE, self._state, self.data, buffer[size:])
+            self.status, read, written = inflate(self._state, self.data, buffer[size:])
             self.data, size = self.data[read:], size + written
             self._drained = not self.data and size < len(buffer)
         return size
@@ -185,10 +191,10 @@ class _Inflater:
         )
         data, status, written = self.data[:size], 0, len(out)
         while written == len(out) and not status:
-            status, read, written = _loops.inflate(_INFLATE, trial, data, out)
+            status, read, written = inflate(trial, data, out)
             data = data[read:]
-        unused_bits = 8 * _SIZES.unpack_from(trial, _TMP_IN_SIZE)[0] + _BITS.unpack_from(trial, _READ_IN)[1]
-        is_between_blocks = trial[_BLOCK_STATE] in (_BEFORE_HEADER, _IN_HEADER) and not (status or data)
+        unused_bits = 8 * SIZES.unpack_from(trial, TMP_IN_SIZE)[0] + BITS.unpack_from(trial, READ_IN)[1]
+        is_between_blocks = trial[BLOCK_STATE] in (BEFORE_HEADER, IN_HEADER) and not (status or data)
         if is_between_blocks and unused_bits == -recipe.start % 8:
             source.unread(self.data[size:])
             self.data, self._least, self.recipe = self.data[:size], len(self.data) - size, recipe
@@ -196,7 +202,7 @@ class _Inflater:
     def follow_recipes(self) -> Iterator[memoryview]:
         """The content of as many recipes as adjoin. The library's state is then that of their end."""
         source, state, start, end = self._source, self._state, self._source.offset, 0
-        history, size, (checksum,) = History(_HISTORY_BYTES), self.size, struct.unpack_from("=I", state, _CRC)
+        history, size, (checksum,) = History(_HISTORY_BYTES), self.size, struct.unpack_from("=I", state, CRC)
         window: bytes | bytearray = self._window()
         history.begin_with(len(window))[:] = window
         while recipe := self.recipe:
@@ -212,22 +218,22 @@ class _Inflater:
         while wanted := source.piece_start - (-end // 8) - source.offset:
             last_byte = source.take(wanted)[-1]
         self._least, window = max(1, start + self._least - source.offset), history.window()
-        state[_BLOCK_STATE], state[_TMP_OUT : _TMP_OUT + len(window)] = _BEFORE_HEADER, window
-        _BITS.pack_into(state, _READ_IN, last_byte >> (end % 8 or 8), -end % 8)
-        _SIZES.pack_into(state, _TMP_IN_SIZE, 0, len(window), len(window))
-        struct.pack_into("=I", state, _TOTAL_OUT, size % 2**32)
-        struct.pack_into("=I", state, _CRC, checksum)
+        state[BLOCK_STATE], state[TMP_OUT : TMP_OUT + len(window)] = BEFORE_HEADER, window
+        BITS.pack_into(state, READ_IN, last_byte >> (end % 8 or 8), -end % 8)
+        SIZES.pack_into(state, TMP_IN_SIZE, 0, len(window), len(window))
+        struct.pack_into("=I", state, TOTAL_OUT, size % 2**32)
+        struct.pack_into("=I", state, CRC, checksum)
 
     def _window(self) -> bytearray:
-        valid = _SIZES.unpack_from(self._state, _TMP_IN_SIZE)[1]
-        return self._state[_TMP_OUT : _TMP_OUT + valid][-_HISTORY_BYTES:]
+        valid = SIZES.unpack_from(self._state, TMP_IN_SIZE)[1]
+        return self._state[TMP_OUT : TMP_OUT + valid][-_HISTORY_BYTES:]
 
     def save(self) -> bytes:
         """The drained state, without the stale bytes that would tell how large the buffers were."""
-        state = self._state[:_TMP_OUT]
-        bits, bit_count = _BITS.unpack_from(state, _READ_IN)
-        _BITS.pack_into(state, _READ_IN, bits % 2**bit_count, bit_count)
-        held, history = _SIZES.unpack_from(state, _TMP_IN_SIZE)[0], self._window()
-        _SIZES.pack_into(state, _TMP_IN_SIZE, held, len(history), len(history))
-        state[_TMP_IN + held :] = bytes(_TMP_OUT - _TMP_IN - held)
+        state = self._state[:TMP_OUT]
+        bits, bit_count = BITS.unpack_from(state, READ_IN)
+        BITS.pack_into(state, READ_IN, bits % 2**bit_count, bit_count)
+        held, history = SIZES.unpack_from(state, TMP_IN_SIZE)[0], self._window()
+        SIZES.pack_into(state, TMP_IN_SIZE, held, len(history), len(history))
+        state[TMP_IN + held :] = bytes(TMP_OUT - TMP_IN - held)
         return _TAG + zstandard.compress(state + history, 1)
