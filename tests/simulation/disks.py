@@ -53,8 +53,8 @@ class Disk:
 
     with_name = __truediv__
 
-    def exists(self):
-        return False
+    def stat(self, follow_symlinks):
+        raise FileNotFoundError
 
     def open(self, mode):
         return None

@@ -58,7 +58,8 @@ def has_known_layout() -> bool:
     bits, count = BITS.unpack_from(in_codes, READ_IN)
     last_block = b"\1\0\0\xff\xff"  # It is stored, and empty.
     return (
-        (in_header[BLOCK_STATE], in_header[TMP_IN : TMP_IN + 4]) == (IN_HEADER, _SAMPLE[10:14])
+        in_header[BLOCK_STATE] == IN_HEADER
+        and in_header[TMP_IN : TMP_IN + 4] == _SAMPLE[10:14]
         and SIZES.unpack_from(in_header, TMP_IN_SIZE) == (4, 0, 0)
         and zlib.crc32(in_codes[_TABLES:BLOCK_STATE]) == _SAMPLE_TABLES_CRC
         and 0 < count <= 64
