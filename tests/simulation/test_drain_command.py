@@ -25,7 +25,7 @@ async def run_drain(cluster, nodes, ask=None):
     """Return all that the command says, and its error. The simulation stands still while that runs."""
     calls, said = SimpleQueue(), []
 
-    def call(asked):
+    def call(asked, **_):
         calls.put((asked, reply := Future()))
         return reply.result(timeout=120)
 

@@ -20,6 +20,7 @@ from hypersum.archive.runs import (
     with_archived_caveats,
 )
 from hypersum.client.cluster import Cluster
+from hypersum.client.status import held_days
 from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.plan import records
 from hypersum.plan.stored import Ref
@@ -47,14 +48,14 @@ def copy_days(
             f"{archive.address} has the {CATALOG_FILE} of a `build` or a cluster, which hides an archive "
             "from its readers: give another folder, or move that store out of it"
         )
-    held = {one.day: one for one in cluster.call(api.ListVersions())}
+    held = {one.day: one for one in held_days(cluster)}
     entries = archive.all_entries()  # Only now, so that it has each day that another run has let go.
     known = [day for day, one in held.items() if one.version or one.off_site] + list(entries) * check
     if not (asked := {day for day in known if first <= day <= last}):
         raise NotFound(f"no published day matches {days}: see `hypersum days`")
     expiry = Expiry(cluster, archive, held.values(), here=expire_here)
     # A version must be no older than the listing, or another run's entry would look like a roll-back.
-    for now in cluster.call(api.ListVersions()):
+    for now in held_days(cluster):
         if now.day in held and held[now.day].version:
             held[now.day] = now if now.version else api.HeldDay(now.day)
 

@@ -32,7 +32,7 @@ class Room:
 
     def _free_bytes(self) -> float:
         """Return the size of the blobs that the disks could take with all their copies."""
-        status = self._cluster.call(api.GetStatus(all_days=False), busy_s=120)
+        status = self._cluster.call(api.NODES_ONLY, busy_s=120)
         up = {node: report for node, report in status.reports.items() if node not in status.roster.down}
         free, spare = (sum(shares(up).values()) for shares in (volumes.free_shares, volumes.spare_shares))
         return (free - RESERVE_LEFT * (free - spare)) / max(1, status.copies)

@@ -36,6 +36,7 @@ from hypersum.archive.runs import (
     with_archived_caveats,
 )
 from hypersum.client.cluster import Cluster
+from hypersum.client.status import held_days
 from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.plan import pages, records
 from hypersum.plan.day import Snapshot
@@ -53,7 +54,7 @@ def take_days_back(cluster: Cluster, days: str, archive: Archive) -> Iterator[Ou
         raise NotFound(
             f"no day in {archive.address} matches {days}: check the address, and see `hypersum days`"
         )
-    held, room = {one.day: one for one in cluster.call(api.ListVersions())}, Room(cluster)
+    held, room = {one.day: one for one in held_days(cluster)}, Room(cluster)
 
     def work(outcome: Outcome, pool: Executor) -> None:
         day = held.get(outcome.day) or api.HeldDay(outcome.day)

@@ -153,7 +153,7 @@ def revoke(host: Annotated[str, typer.Argument(help="As it was enrolled.")], sto
 
     with connect(store) as cluster:
         nodes = cluster.call(api.RevokeMachine(host, int(time.time())))
-        members = cluster.call(api.GetStatus(all_days=False)).roster.members
+        members = cluster.call(api.NODES_ONLY).roster.members
     time.sleep(1)  # Keys are dated in whole seconds, and one that is made next must count as a later one.
     if ids := " ".join(nodes):
         note(f"{host} is shut out. `hypersum cluster drain {ids}` has its copies made again at once.")
@@ -222,14 +222,14 @@ def wait(
             wait_until_may_stop(cluster, may_stop, timeout)
             return note(f"Zone {may_stop} may be stopped now.")
         with suppress(Unavailable):
-            members = cluster.call(api.GetStatus(), patience_s=POLL_S).roster.members
+            members = cluster.call(api.NODES_ONLY, patience_s=POLL_S).roster.members
             for node in sorted(set(nodes or ()) - {member.id for member in members}):
                 note(
                     f"No node {node} has joined yet. If one should have, spell it as `hypersum status` does."
                 )
         wait_for_nodes(cluster, nodes or (), timeout)
         with suppress(Unavailable):
-            if halted := cluster.call(api.GetStatus(), patience_s=POLL_S).halted:
+            if halted := cluster.call(api.NODES_ONLY, patience_s=POLL_S).halted:
                 note(f"The cluster is halted: {halted}")
 
 
@@ -254,7 +254,7 @@ def backup(
 
     require_folder_for(out)
     with connect(store) as cluster:
-        if halted := cluster.call(api.GetStatus()).halted:
+        if halted := cluster.call(api.NODES_ONLY).halted:
             fate = "is kept" if exists(out) else "is not written"
             raise HypersumError(f"{out}: {fate}, since the catalog is halted: {halted}")
         records = cluster.call(api.Backup())
@@ -286,6 +286,7 @@ def restore(
     as_json: Json = False,
 ) -> None:
     """Recover a halted catalog from the nodes' disks, and from a backup if there is one."""
+    from hypersum.client.status import read_status
     from hypersum.deploy import backups
     from hypersum.protocol import api
 
@@ -293,7 +294,7 @@ def restore(
         records = backups.read(source, cluster.config.ca_certificate) if source else {}
         # A cluster that has just started may not yet have heard from the node that shows the loss.
         deadline = time.monotonic() + NOTICE_S
-        while not (status := cluster.call(api.GetStatus())).halted and time.monotonic() < deadline:
+        while not (status := cluster.call(api.NODES_ONLY)).halted and time.monotonic() < deadline:
             time.sleep(POLL_S)
         if status.halted or (trust_unsigned and status.upkeep.doubted):
             call = api.Restore(
@@ -304,13 +305,13 @@ def restore(
             except Denied as denial:
                 # Only a catalog that is believed again calls a token revoked. Any one denies a wrong role.
                 with suppress(Denied):
-                    if cluster.call(api.GetStatus()).halted:
+                    if cluster.call(api.NODES_ONLY).halted:
                         raise HypersumError(f"nothing was restored: {denial}") from None
                 return note("Restored, and this token is revoked again. Run `hypersum health` with another.")
             doubt = " Some days may be incomplete, and their readers will say so."
             note("Restored." + doubt * any(day.doubtful for day in days))
         else:
-            days = list(status.days)
+            days = list(read_status(cluster, api.GetStatus()).days)
             note("The catalog isn't halted, so nothing was changed.")
     if as_json:
         print_json(days)

@@ -269,7 +269,7 @@ def discard(
     from hypersum.protocol import api
 
     cluster = connect(store)
-    kept = cluster.call(api.GetStatus(in_halt="none")).upkeep.unexplained
+    kept = cluster.call(api.GetStatus(in_halt="none", days=False)).upkeep.unexplained
     if kept and not dry_run:
         cluster.call(api.Discard(tuple(one.id for one in kept)))
     if as_json:

@@ -41,11 +41,13 @@ def status(
     from hypersum.analysis.store import open_source
     from hypersum.client.cluster import Cluster
     from hypersum.client.progress import progress
+    from hypersum.client.status import read_status
     from hypersum.protocol import api
 
     day = parse_day(day) if day is not None else None
     source = open_source(store)
-    cluster = source.call(api.GetStatus()) if isinstance(source, Cluster) else None
+    call = api.GetStatus(first=day, last=day, tap_names="all" if as_json else "open")
+    cluster = read_status(source, call) if isinstance(source, Cluster) else None
     if day is None:
         if windows:
             raise HypersumError("--windows needs a day: `hypersum status DAY --windows`")
@@ -219,9 +221,10 @@ def health(store: Store, as_json: Json = False) -> None:
 def usage(store: Store, as_json: Json = False) -> None:
     """Show the space that each day takes in a cluster, with all its copies, and the space left."""
     from hypersum.client.health import moving_text
+    from hypersum.client.status import read_status
     from hypersum.protocol import api, volumes
 
-    cluster = connect(store).call(api.GetStatus())
+    cluster = read_status(connect(store), api.GetStatus(tap_names="none"))
     if cluster.halted:
         note(printable(f"The catalog is halted, so days may be missing: {cluster.halted}"))
     live = {node: report for node, report in cluster.reports.items() if node not in cluster.roster.down}

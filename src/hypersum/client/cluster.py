@@ -14,6 +14,7 @@ from hypersum.client.net.download import Download
 from hypersum.client.net.hedged_call import Race, Sign
 from hypersum.client.reader import Reader
 from hypersum.client.requester import PATIENCE_S, SLOW_SILENCE_S, decode_reply, stored_capture
+from hypersum.client.status import read_status
 from hypersum.errors import Busy, HypersumError, NotFound, Stale, Unavailable
 from hypersum.periods import parse_day
 from hypersum.plan.receipt import VOID, Ack, Parent, Receipt
@@ -40,8 +41,8 @@ class Cluster(Reader):
         if not dots:
             return [parse_day(text)]
         first, last = parse_day(first), parse_day(last)
-        known = self.call(api.GetStatus(in_halt="none"), busy_s=busy_s).days
-        if not (days := [day.day for day in known if day.receipts and first <= day.day <= last]):
+        call = api.GetStatus(in_halt="none", first=first, last=last, tap_names="none")
+        if not (days := [day.day for day in read_status(self, call, busy_s=busy_s).days if day.receipts]):
             raise NotFound(f"no day from {first} to {last} has captures: see `hypersum status`")
         return days
 

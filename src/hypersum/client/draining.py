@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Sequence
 
 from hypersum.client.cluster import Cluster
+from hypersum.client.status import read_status
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
 
@@ -22,13 +23,13 @@ def drain(cluster: Cluster, nodes: Sequence[str], timeout_s: float, say: Say) ->
     """Raises if a node that ran during the call may hold something that no other has."""
     deadline_s, report_s = time.monotonic() + timeout_s, time.monotonic() + REPORT_S
     if len(nodes := list(dict.fromkeys(nodes))) > 1:  # So that none is drained if they are too many.
-        status = cluster.call(api.GetStatus(all_days=False))
+        status = cluster.call(api.NODES_ONLY)
         if sum(m.state == "in" and m.id not in nodes for m in status.roster.members) < status.copies:
             raise HypersumError(f"without these nodes too few are left for {status.copies} copies")
     have_run = set[str]()
     while True:
         waiting = {node for node in nodes if not cluster.call(api.Drain(node))}
-        roster = (status := cluster.call(api.GetStatus(all_days=False))).roster
+        roster = (status := read_status(cluster, api.TROUBLES)).roster
         have_run |= status.reports.keys() - roster.down - roster.quiet
         unfinished = (member for member in roster.members if not member.drained)
         waiting.update(m.id for m in unfinished if m.state != "draining" or m.id not in roster.down)

@@ -8,6 +8,7 @@ from enum import IntEnum
 from msgspec import Struct
 
 from hypersum.client.cluster import Cluster
+from hypersum.client.status import read_status
 from hypersum.client.survival import Survival, survival
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.periods import DAY_S
@@ -80,7 +81,7 @@ def unread_s(status: api.ClusterStatus) -> float | None:
 def _checked_status(cluster: Cluster) -> api.ClusterStatus:
     """Give audits that are owed a moment, since they may find a loss."""
     give_up_s = time.monotonic() + AUDIT_WAIT_S
-    while (status := cluster.call(api.GetStatus(all_days=False))).upkeep.unchecked and not status.halted:
+    while (status := read_status(cluster, api.TROUBLES)).upkeep.unchecked and not status.halted:
         if time.monotonic() > give_up_s:
             break
         time.sleep(POLL_S / 2)
@@ -91,9 +92,7 @@ def wait_for_nodes(cluster: Cluster, nodes: Sequence[str], timeout_s: float) -> 
     """Return once `nodes`, or else all that aren't draining, have said since this call that they serve."""
     give_up_s, first = time.monotonic() + timeout_s, None
     while True:
-        status = cluster.call(
-            api.GetStatus(all_days=False), patience_s=max(give_up_s - time.monotonic(), api.CALL_S)
-        )
+        status = cluster.call(api.NODES_ONLY, patience_s=max(give_up_s - time.monotonic(), api.CALL_S))
         # A node that was stopped a moment ago isn't yet known to be down, and its last report stands.
         first = status.reports if first is None else first
         members, reports = status.roster.members, _live_reports(status)

@@ -4,6 +4,7 @@ import time
 
 from hypersum.client.cluster import Cluster
 from hypersum.client.health import POLL_S, wait_for_nodes
+from hypersum.client.status import read_status
 from hypersum.errors import HypersumError, NotFound, Unavailable
 from hypersum.protocol import api
 from hypersum.protocol.placement import Layout
@@ -13,9 +14,9 @@ def wait_until_may_stop(cluster: Cluster, zone: str, timeout_s: float) -> None:
     """Return once the cluster would go on serving, with all its data, without this zone."""
     give_up_s = time.monotonic() + timeout_s
     while True:
-        others = _others(cluster.call(api.GetStatus(all_days=False)), zone)
+        others = _others(cluster.call(api.NODES_ONLY), zone)
         wait_for_nodes(cluster, [member.id for member in others], max(0, round(give_up_s - time.monotonic())))
-        if not (why := obstacle(cluster.call(api.GetStatus(all_days=False)), zone)):
+        if not (why := obstacle(read_status(cluster, api.TROUBLES), zone)):
             return
         if time.monotonic() > give_up_s:
             raise Unavailable(f"zone {zone} may not stop yet: {why}; see `hypersum health`")

@@ -5,6 +5,7 @@ from time import time
 from msgspec import Struct
 
 from hypersum.client.cluster import Cluster
+from hypersum.client.status import read_status
 from hypersum.console.access import PROMPT_S
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
@@ -36,10 +37,10 @@ def days(source: Source) -> list[Day]:
             state.version,
             state.included - state.published,
             state.life,
-            (state.signed_off, state.doubtful, len(state.left_out)),
+            (state.sign_off_mark, state.doubtful, len(state.left_out)),
             *_phase(state.day),
         )
-        for state in source.call(api.GetStatus(), patience_s=PROMPT_S).days
+        for state in read_status(source, api.GetStatus(tap_names="none"), patience_s=PROMPT_S).days
     ]
 
 

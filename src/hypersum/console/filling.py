@@ -61,7 +61,7 @@ def filling(source: Source, day: str) -> object:
         for hour, runs in receipt.hours.items() if not is_included(receipt.number) else ():
             pending[receipt.tap][hour] += sum(end - start for start, end in runs)
 
-    status = source.call(api.GetStatus()) if isinstance(source, Cluster) else None
+    status = source.call(api.GetStatus(first=day, last=day)) if isinstance(source, Cluster) else None
     state = next((each for each in status.days if each.day == day), None) if status else None
     signed, unsigned = _sign_offs(state, published)
     included = snapshot.taps if snapshot else {}

@@ -16,6 +16,7 @@ from hypersum.control.calls.archiving import HOME, Archiving
 from hypersum.control.calls.days import Days
 from hypersum.control.calls.delete_and_salvage import Losses
 from hypersum.control.calls.expired_files import ExpiredFiles
+from hypersum.control.calls.readers import Readers, Steps, each
 from hypersum.control.nodes.heartbeat import Heartbeats
 from hypersum.control.restore.calls import Restoring
 from hypersum.control.restore.first_token import settle_first_token
@@ -141,7 +142,8 @@ class Coordinator:
         self.janitor = Janitor(term, self.heartbeats, index, journal, self.rounds)
         self._admin = admin = Admin(term, admin_token)
         self._decisions, self._holders = decisions, JournalHolders(term, journal.notes)
-        self._days = days = Days(term, index, self.rounds, self.measurer, doubts, self.janitor.room)
+        self.readers = readers = Readers()
+        self._days = days = Days(term, index, self.rounds, self.measurer, doubts, self.janitor.room, readers)
         losses = Losses(term.state, index, self.rounds, self.measurer, self.janitor.redundancy)
         archiving = Archiving(term, index, self.rounds, self.janitor.redundancy, doubts, home)
         self._migration = new_migration(term, self.heartbeats, index, journal, pieces)
@@ -170,19 +172,19 @@ class Coordinator:
             api.Restore: self._restore,
             api.SignOff: self._sign_off,
             api.WithdrawSignOff: days.withdraw_sign_off,
-            api.ListDays: days.list_days,
+            api.ListDays: partial(self._in_steps, days.list_days),
             api.GetDay: days.get_day,
             api.FindManifest: days.find_manifest,
             api.ListReceipts: days.list_receipts,
             api.Publish: days.publish,
             api.Rebuild: days.rebuild,
-            api.ListTaps: admin.list_taps,
+            api.ListTaps: partial(self._in_steps, admin.list_taps),
             api.SetTap: admin.set_tap,
             api.CreateToken: admin.create_token,
             api.ListTokens: admin.list_tokens,
             api.RevokeToken: admin.revoke_token,
             api.RevokeMachine: self._revoke_machine,
-            api.ListVersions: archiving.list_versions,
+            api.ListVersions: partial(self._in_steps, archiving.list_versions),
             api.GetHome: archiving.get_home,
             api.SetHome: archiving.set_home,
             api.Expire: archiving.expire,
@@ -263,6 +265,8 @@ class Coordinator:
     async def answer(self, call: api.Call[T]) -> T:
         if isinstance(call, AskAll):
             return cast(T, await self._answer_all(call))
+        if call.role == "read":
+            await self.readers.start()
         if call.in_halt != "any":
             await self._opening.wait()
             migrates = call.in_halt == "migration" and self.state.halted == MIGRATING
@@ -405,23 +409,31 @@ class Coordinator:
         self._admin.heard(call.tap)
         self._days.sign_off(call)
 
+    async def _in_steps(self, steps: Callable[[Any], Steps[T]], call: api.Call[T]) -> T:
+        return await self.readers.run(type(call), steps(call))
+
     async def _status(self, call: api.GetStatus) -> api.ClusterStatus:
-        state, roster, days = self.state, self.state.present(), self._days.present()
-        if not call.all_days:
-            troubled = self.janitor.redundancy.troubled_days()
-            days = [day for day in days if day.day in troubled or self._days.needs_attention(day)]
+        kind = call.all_days, call.days, call.first is not None and call.first == call.last, call.tap_names
+        return await self.readers.run(kind, self._status_steps(call))
+
+    def _status_steps(self, call: api.GetStatus) -> Steps[api.ClusterStatus]:
+        redundancy = self.janitor.redundancy
+        days, following = yield from self._days.statuses(call, redundancy.troubled_days())
+        usage = yield from each(days, lambda status: redundancy.usage(self.index.day(status.day)))
+        state, roster = self.state, self.state.present()
         return api.ClusterStatus(
             coordinator=self.term.follower.me.id,
             term=self.term.commits.head.term,
             roster=roster,
             reports={m.id: state.reports[m.id] for m in roster.members if m.id in state.reports},
             copies=state.layout.copies,
-            days=tuple(map(self._days.status, days)),
-            usage=tuple(map(self.janitor.redundancy.usage, days)),
+            days=tuple(days),
+            usage=tuple(usage),
             halted=self._restoring.obstacle or self._halt(),
             upkeep=self.janitor.upkeep(),
             closes=self._days.closes(),
             slow=state.slowness.named,
+            next=following,
         )
 
     async def _restore(self, call: api.Restore) -> list[api.DayStatus]:
@@ -431,4 +443,5 @@ class Coordinator:
         await self._restoring.restore(call)
         await self.journal.secure()
         marked = (day for day in self.index.days.values() if day.off_site and day.doubtful)
-        return list(map(self._days.status, sorted((*self._days.present(), *marked), key=lambda day: day.day)))
+        days = sorted((*self._days.present(), *marked), key=lambda day: day.day)
+        return await self.readers.run(type(call), each(days, self._days.status))

@@ -31,7 +31,9 @@ class OwnCalls:
             self._context = Identity(self.config, directory, Path(folder), host).peer_context
 
     def status(self) -> api.ClusterStatus:
-        body = self._post(self.config.control[0].address, api.GetStatus.route(), b"{}")
+        body = self._post(
+            self.config.control[0].address, api.GetStatus.route(), msgspec.json.encode(api.NODES_ONLY)
+        )
         return msgspec.json.decode(body, type=api.ClusterStatus)
 
     def found(self, status: api.ClusterStatus) -> api.ClusterStatus:

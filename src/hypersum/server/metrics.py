@@ -1,10 +1,13 @@
 """Prometheus metrics: every node's own, and on the coordinator the cluster's. `alerts.yml` uses them."""
 
 from collections.abc import Mapping
-from contextlib import suppress
+from functools import partial
 from typing import get_args
 
-from hypersum.errors import Unavailable
+from msgspec.structs import replace
+
+from hypersum.control.calls.readers import one_step
+from hypersum.errors import Busy, Unavailable
 from hypersum.protocol import api
 from hypersum.server.node import Node
 
@@ -13,6 +16,29 @@ HALTED = b"# TYPE hypersum_halted gauge\nhypersum_halted 1.0\n"
 
 
 async def render(node: Node) -> bytes:
+    """Return the node's page. The coordinator's has lines for each tap, so it takes its turn as a reader."""
+    status, packets = await _status(node), await node.acknowledged_packets()
+    if status and node.election and (coordinator := node.election.coordinator):
+        return await coordinator.readers.run(render, one_step(partial(_page, node, packets, status)))
+    return _page(node, packets, None)
+
+
+async def _status(node: Node) -> api.ClusterStatus | None:
+    """Return the cluster's, if this node is its coordinator."""
+    if not node.election:
+        return None
+    try:
+        status = await node.election.answer(call := replace(api.TROUBLES, paged=True))
+        while status.next:
+            status = status.followed_by(await node.election.answer(replace(call, first=status.next)))
+    except Busy:
+        raise
+    except Unavailable:
+        return None
+    return status
+
+
+def _page(node: Node, acknowledged_packets: int, status: api.ClusterStatus | None) -> bytes:
     from prometheus_client import (
         CollectorRegistry,
         Counter,
@@ -39,19 +65,13 @@ async def render(node: Node) -> bytes:
     def counter(name: str, meaning: str, value: float) -> None:
         Counter(f"hypersum_{name}", meaning, registry=registry).inc(value)
 
-    status = None
-    if node.election:
-        with suppress(Unavailable):  # It isn't the coordinator.
-            status = await node.election.answer(api.GetStatus(all_days=False))
     report = node.report()
     gauge("disk_used_bytes", "Size of this node's blobs.", report.used_bytes)
     gauge("disk_free_bytes", "Room left on this node.", report.free_bytes)
     gauge("disk_full", "1 if this node refuses uploads.", report.full)
     gauge("disk_failing", "1 if this node's disk can't be written.", report.failing)
     gauge("uploads", "Uploads under way on this node.", len(report.uploads))
-    counter(
-        "acknowledged_packets", "Packets that this node has acknowledged.", await node.acknowledged_packets()
-    )
+    counter("acknowledged_packets", "Packets that this node has acknowledged.", acknowledged_packets)
     counter("damaged_blobs", "Blobs that this node has quarantined.", report.damaged)
     gauge("certificate_expiry_seconds", "When its certificate expires.", report.certificate_expires_s)
     gauge("etcd_waiting", "1 on a control node whose etcd member isn't serving.", report.etcd_waiting)

@@ -30,6 +30,7 @@ from hypersum.analysis.selection import Selection
 from hypersum.analysis.threads import helpers
 from hypersum.analysis.view import View
 from hypersum.client.cluster import Cluster
+from hypersum.client.status import read_status
 from hypersum.errors import Denied, HypersumError
 from hypersum.paths import for_sqlite
 from hypersum.periods import HOURS, parse_day
@@ -191,7 +192,7 @@ class Follower:
         if isinstance(self._source, Cluster):
             recent |= {
                 day.day
-                for day in self._source.call(api.GetStatus(all_days=False)).days
+                for day in read_status(self._source, api.TROUBLES).days
                 if day.included > day.published
             }
         return sorted(recent, reverse=True)

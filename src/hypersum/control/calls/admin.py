@@ -4,6 +4,7 @@ import os
 
 from msgspec.structs import replace
 
+from hypersum.control.calls.readers import Steps, one_step
 from hypersum.control.state import events
 from hypersum.control.state.clock import AGREE_S
 from hypersum.control.state.tables import FORMER_KEYS, TAPS_SET, under
@@ -42,8 +43,8 @@ class Admin:
         at = replace(now := self._term.witness, commit=now.commit + 1)
         self._term.commits.stage({TAPS_SET + name: at for name in (call.tap, *call.others)})
 
-    async def list_taps(self, _: api.ListTaps) -> list[api.Tap]:
-        return [tap for _, tap in sorted(self._state.taps.items())]
+    def list_taps(self, _: api.ListTaps) -> Steps[list[api.Tap]]:
+        return one_step(lambda: [tap for _, tap in sorted(self._state.taps.items())])
 
     async def create_token(self, call: api.CreateToken) -> None:
         if call.lifetime_s and self._state.clock.doubt_s > AGREE_S:

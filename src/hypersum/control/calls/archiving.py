@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from hypersum.control.audit.copy_check import require_whole
 from hypersum.control.audit.findings import Redundancy
 from hypersum.control.calls.days import allowed_silences
+from hypersum.control.calls.readers import Steps, page
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.state.incomplete_days import Doubts
 from hypersum.control.state.term import Term
@@ -53,9 +54,16 @@ class Archiving:
         self._term.commits.stage({HOME: home})
         return home
 
-    async def list_versions(self, _: api.ListVersions) -> list[api.HeldDay]:
-        at_ms = int(self._term.now_s() * 1000)
-        return [replace(self._held(day), at_ms=at_ms) for _, day in sorted(self._index.days.items())]
+    def list_versions(self, call: api.ListVersions) -> Steps[list[api.HeldDay]]:
+        def held(name: str) -> api.HeldDay:
+            return replace(self._held(self._index.day(name)), at_ms=int(self._term.now_s() * 1000))
+
+        def names(one: api.HeldDay) -> int:
+            """A version repeats the marks."""
+            return 2 * sum(map(len, (one.marks.signed_off, one.marks.signed_s, one.marks.silences)))
+
+        later = sorted(name for name in self._index.days if name > (call.after or ""))
+        return (yield from page(later, held, names))
 
     def _marks(self, day: Day) -> api.Marks:
         # Nobody is told of an unlisted tap that never signed. Of an empty day, only its archive may know.

@@ -1,11 +1,12 @@
 """The coordinator's answers about days: their progress, their publication, and who has signed them off."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 
 from msgspec.structs import replace
 
+from hypersum.control.calls.readers import Readers, Steps, each, page
 from hypersum.control.rounds.measurer import Measurer
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.state.incomplete_days import Doubts
@@ -14,18 +15,32 @@ from hypersum.control.upkeep.early_expiry import RoomMaker
 from hypersum.errors import HypersumError, NotFound, Stale
 from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.plan.day import Day
+from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import DayInfo
+from hypersum.plan.receipt import Receipt
 from hypersum.protocol import api
 from hypersum.protocol.listing import Listed
 from hypersum.store.blob_names import new_owner
 from hypersum.store.index import DayIndex
-from hypersum.store.pacing import paced
 
 GOAL_WAIT_S = 1.0
 LATE_S = 600
 CLOSES_SHOWN = 8  # Days, back from today. So a wrong clock's stray days raise no alert.
 EARLY_S = 10  # A tap's clock may be this far ahead without delaying its sign-off.
 RECEIPTS_PAGE = 2000
+
+
+def _is_present(day: Day) -> bool:
+    return bool(day.receipts or day.signed_off) and not day.off_site
+
+
+def _receipts_page(call: api.ListReceipts, day: Day, ledger: Ledger) -> Steps[list[Listed]]:
+    def listed(number: int, receipt: Receipt) -> Listed:
+        kept = replace(receipt, segment=receipt.segment.expired()) if number <= day.expired else receipt
+        return Listed.of(kept, number, day.deleted)
+
+    places = ledger.real_from(call.after)[call.start : call.start + RECEIPTS_PAGE]
+    return (yield from each([(at + 1, ledger.receipts[at]) for at in places], lambda pair: listed(*pair)))
 
 
 def allowed_silences(day: Day, taps: Mapping[str, api.Tap]) -> dict[str, int]:
@@ -36,14 +51,46 @@ def allowed_silences(day: Day, taps: Mapping[str, api.Tap]) -> dict[str, int]:
 
 class Days:
     def __init__(
-        self, term: Term, index: DayIndex, rounds: Rounds, measurer: Measurer, doubts: Doubts, room: RoomMaker
+        self,
+        term: Term,
+        index: DayIndex,
+        rounds: Rounds,
+        measurer: Measurer,
+        doubts: Doubts,
+        room: RoomMaker,
+        readers: Readers,
     ) -> None:
-        self._doubts, self._measurer, self._room = doubts, measurer, room
+        self._doubts, self._measurer, self._room, self._readers = doubts, measurer, room, readers
         self._term, self._state, self._index, self._rounds = term, term.state, index, rounds
 
     def present(self) -> list[Day]:
-        days = (day for _, day in sorted(self._index.days.items()) if not day.off_site)
-        return [day for day in days if day.receipts or day.signed_off]
+        return [day for _, day in sorted(self._index.days.items()) if _is_present(day)]
+
+    def statuses(
+        self, call: api.GetStatus, troubled: Collection[str]
+    ) -> Steps[tuple[list[api.DayStatus], str]]:
+        """Return a page of the days that the call asks for, and the day that follows it, if any."""
+
+        def if_wanted(name: str) -> Day | None:
+            if not _is_present(day := self._index.day(name)):
+                return None
+            return day if call.all_days or name in troubled or self.needs_attention(day) else None
+
+        first, last = call.first or "", call.last or "~"
+        names = () if not call.days else (first,) if first == last else self._index.days
+        days = yield from each(sorted(name for name in names if first <= name <= last), if_wanted)
+        found = yield from page(
+            days,
+            lambda day: self.status(day, call.tap_names),
+            lambda status: len(status.signed_off) + len(status.unsigned_taps),
+        )
+        following = days[len(found)].day if len(found) < len(days) else ""
+        if following and not call.paged:
+            raise HypersumError(
+                f"the status of {len(days):,} days is too long for one reply: ask for less with `first`, "
+                '`last` or `tap_names`, or give `"paged": true` and follow `next` (docs/http-api.md)'
+            )
+        return found, following
 
     def needs_attention(self, day: Day) -> bool:
         """Whether its status says more than that all of it is published."""
@@ -95,8 +142,8 @@ class Days:
         self._rounds.ask(day)
         return api.Goal(day.requested, day.rebuild, day.deleted, day.rebuild, self._term.witness)
 
-    async def list_days(self, _: api.ListDays) -> list[DayInfo]:
-        return [info for _, day in sorted(self._index.days.items()) if (info := day.info())]
+    def list_days(self, _: api.ListDays) -> Steps[list[DayInfo]]:
+        return (yield from each(sorted(self._index.days), lambda name: self._index.day(name).info()))
 
     async def find_manifest(self, call: api.FindManifest) -> api.Found:
         whole = call.measured_from and await self._measurer.first_whole(call.day, call.measured_from)
@@ -114,17 +161,7 @@ class Days:
         ledger = await self._index.ledger(call.day) if has_more else None
         if call.life not in (None, (day := self._index.day(call.day)).deleted):
             raise Stale(f"{call.day} has been deleted since the page before: list its receipts again")
-        if not ledger:
-            return []
-        page = ledger.real_from(call.after)[call.start : call.start + RECEIPTS_PAGE]
-        return [
-            Listed.of(
-                replace(receipt, segment=receipt.segment.expired()) if number <= day.expired else receipt,
-                number,
-                day.deleted,
-            )
-            async for number, receipt in paced([(at + 1, ledger.receipts[at]) for at in page])
-        ]
+        return await self._readers.run(type(call), _receipts_page(call, day, ledger)) if ledger else []
 
     async def get_day(self, call: api.GetDay) -> api.DayStatus:
         since = call.goal.since if call.goal else None
@@ -135,10 +172,11 @@ class Days:
             )
         with suppress(TimeoutError):
             async with asyncio.timeout(GOAL_WAIT_S):
-                while call.goal and not call.goal.is_reached(self.status(self._index.day(call.day))):
+                while call.goal and not call.goal.is_reached(self.status(self._index.day(call.day), "none")):
                     await self._rounds.swapped.wait()
         day = self._index.day(call.day)
-        signed_s = {tap: at_s for tap, at_s in day.signed_s if tap in day.signed_off}
+        signed_off = set(day.signed_off)
+        signed_s = {tap: at_s for tap, at_s in day.signed_s if tap in signed_off}
         return replace(self.status(day), first_close=day.first_close, signed_s=signed_s)
 
     def closes(self) -> tuple[api.Close, ...]:
@@ -150,8 +188,11 @@ class Days:
                 found.append(api.Close(day.day, close.seconds, close.asked, tuple(sorted(unsigned))))
         return tuple(found)
 
-    def status(self, day: Day) -> api.DayStatus:
-        failure, signed_off = self._rounds.failure(day.day), set(day.signed_off)
+    def status(self, day: Day, tap_names: api.TapNames = "all") -> api.DayStatus:
+        failure = self._rounds.failure(day.day)
+        is_named = tap_names == "all" or (tap_names == "open" and day.published < day.receipts)
+        unsigned = day.expected_taps(self._state.listed_taps).difference(day.signed_off) if is_named else ()
+        withdrawal = day.withdrawal_ids[-1][1] if day.withdrawal_ids else ""
         return api.DayStatus(
             day=day.day,
             receipts=day.receipts,
@@ -162,8 +203,8 @@ class Days:
             version=day.publication.version if day.publication else 0,
             requested=day.awaited,
             late=day.awaited and self._term.now_s() - day.requested_s > LATE_S,
-            signed_off=day.signed_off,
-            unsigned_taps=tuple(sorted(day.expected_taps(self._state.listed_taps) - signed_off)),
+            signed_off=day.signed_off if is_named else (),
+            unsigned_taps=tuple(sorted(unsigned)),
             waiting_for=failure.reason,
             alarm=failure.alarm,
             left_out=day.newest.left_out if day.newest else (),
@@ -173,4 +214,5 @@ class Days:
             called_off=day.called_off,
             measured=day.newest.measured.cutoff if day.newest and day.newest.measured else 0,
             measuring_waits_for=self._measurer.obstacle(day.day),
+            sign_off_mark=f"{len(day.signed_off)}/{withdrawal}",
         )

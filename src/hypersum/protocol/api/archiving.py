@@ -144,7 +144,10 @@ NOT_EMPTY = (
 
 
 class ListVersions(Call[list[HeldDay]], frozen=True):
+    """Return a page of the days that follow `after`."""
+
     role = "read"
+    after: Day | None = None
 
 
 class GetHome(Call[Home | None], frozen=True):

@@ -3,11 +3,14 @@
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, field
+from msgspec.structs import replace
 
-from hypersum.protocol.api.calls import Call, Change, Halts
+from hypersum.protocol.api.calls import Call, Change, Day, Halts
 from hypersum.protocol.api.days import DayStatus
 from hypersum.protocol.api.nodes import NodeReport, Resource, Roster
 from hypersum.protocol.copies import DayUsage, Upkeep
+
+TapNames = Literal["all", "open", "none"]
 
 
 class Close(Struct, frozen=True):
@@ -31,14 +34,33 @@ class ClusterStatus(Struct, frozen=True):
     upkeep: Upkeep = Upkeep()
     closes: tuple[Close, ...] = ()  # Of the last week's days.
     slow: dict[str, Resource] = field(default_factory=dict)  # The nodes that work goes round, and why.
+    next: str = ""  # If this is a page and more follow, the `first` to ask for.
+
+    def followed_by(self, page: "ClusterStatus") -> "ClusterStatus":
+        """Return the next page, with these days before its own."""
+        days, usage = self.days + page.days, self.usage + page.usage
+        return replace(page, days=days, usage=usage, halted=self.halted or page.halted)
 
 
 class GetStatus(Call[ClusterStatus], frozen=True, omit_defaults=True):
-    """A halted catalog may lack days, so whoever will act on the answer asks with `in_halt="none"`."""
+    """Return the nodes, and the days that are asked for. Its cost follows those, so ask for no more.
+
+    A halted catalog may lack days, so whoever will act on the answer asks with `in_halt="none"`.
+    """
 
     role = "read"
     in_halt: Halts = "any"  # type: ignore[misc]
     all_days: bool = True  # Otherwise those are left out that are wholly published, and have no trouble.
+    days: bool = True  # Otherwise all are left out.
+    first: Day | None = None
+    last: Day | None = None
+    # The days whose `signed_off` and `unsigned_taps` are given. "open" ones have unpublished receipts.
+    tap_names: TapNames = "all"
+    paged: bool = False  # The caller follows `next`. Otherwise more than a page of days is refused.
+
+
+NODES_ONLY = GetStatus(days=False)
+TROUBLES = GetStatus(all_days=False, tap_names="none")
 
 
 class Discard(Change[None], frozen=True):

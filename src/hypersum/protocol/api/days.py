@@ -47,6 +47,7 @@ class DayStatus(Struct, frozen=True):
     called_off: str = ""  # Why the cluster has ended its last rebuild without a version; or empty.
     measured: int = 0  # So many receipts' bytes and services have been added up.
     measuring_waits_for: str = ""
+    sign_off_mark: str = ""  # It changes with each sign-off and withdrawal, also if no taps are named.
 
 
 class Found(Part, frozen=True):
