@@ -1,8 +1,10 @@
 """Scans stay within their bounds, read little for narrow selections, and distrust their requests."""
 
+import gc
 import os
 import random
 import signal
+import weakref
 from types import SimpleNamespace
 
 import msgspec
@@ -29,6 +31,7 @@ from hypersum.analysis.view import View
 from hypersum.errors import HypersumError, NotFound
 from hypersum.matrix.cells import Cells, add, concatenate, count_keys
 from hypersum.matrix.keys import Section
+from hypersum.matrix.tile import encode
 from hypersum.plan.stored import Ref
 from tests.analysis.stores import Memory, ipv4_cells, publish
 
@@ -68,6 +71,27 @@ def test_a_scan_that_is_too_large_is_split_and_stays_exact(hours, monkeypatch, b
     assert_same(view_of(store, hour="0-2", rollup=str(bits)), expected)
     assert store.scans > 5
     assert max(sizes) <= 20_000 + 3 * 8192
+
+
+def test_a_scan_lets_go_of_its_slices_without_waiting_for_the_garbage_collector():
+    """It seldom runs in a long export, whose memory would grow by every slice that was read."""
+
+    class Slice(bytearray):
+        pass
+
+    cells, fetched = ipv4_cells(np.arange(9), np.arange(9), 1), []
+
+    def fetch(wanted):
+        slices = [Slice(encode([cells])) for _ in wanted]
+        fetched.extend(map(weakref.ref, slices))
+        return slices
+
+    gc.disable()
+    try:
+        assert scan.evaluate(Recipe(Section.SRC4, Take(), min_packets=0), Scan(WHOLE, REFS), fetch).found
+        assert [kept() for kept in fetched] == [None]
+    finally:
+        gc.enable()
 
 
 def test_counts_above_32_bits(hours):

@@ -211,14 +211,18 @@ def evaluate(recipe: Recipe, scan: Scan, fetch: Slices) -> Answer:
             return sum_tiles(tiles, lo, hi)
         return decode(tiles[0] if scan.rows is None else _blocks_with(scan.rows, tiles[0], lo, hi), lo, hi)
 
-    def total(refs: Sequence[Ref], own: Section) -> Cells:
-        if scan.rows is not None and len(refs) > 1:  # A list leaves far fewer cells to add.
-            return add([total([ref], own) for ref in refs])
+    def selected(refs: Sequence[Ref], own: Section) -> Cells:
         sums = chain.from_iterable(summed(refs, lo, hi) for ref in refs[:1] for lo, hi in stretches(ref, own))
         links = (one if recipe.service is None else links_with(one, recipe.service) for one in sums)
         sent = (filtered(chunk, recipe.mirrored or Filter()) for chunk in links)
         chunks = [filtered(Cells(section, chunk.keys, chunk.counts), by) for chunk in sent]
         return concatenate(chunks or [Cells.allocate(section, 0)])
+
+    # Neither may call itself: that cycle would keep `slices` until Python next collects garbage.
+    def total(refs: Sequence[Ref], own: Section) -> Cells:
+        if scan.rows is not None and len(refs) > 1:  # A list leaves far fewer cells to add.
+            return add([selected([ref], own) for ref in refs])
+        return selected(refs, own)
 
     with _computing:
         if is_plain_sum and isinstance(reduction, Summarize):  # Its cells need never be held.
