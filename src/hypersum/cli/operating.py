@@ -8,6 +8,7 @@ from typing import Annotated
 import typer
 from msgspec.structs import astuple
 
+from hypersum.cli import tap_setup
 from hypersum.cli.common import (
     Day,
     DayOrRange,
@@ -284,11 +285,13 @@ def register(app: typer.Typer) -> None:
     app.command()(delete)
     app.command()(salvage)
     app.command()(discard)
-    tap = typer.Typer(help="Say who must sign a day off.", no_args_is_help=True)
+    tap = typer.Typer(help="Set taps up, and say who must sign a day off.", no_args_is_help=True)
     tap.command("add")(add_taps)
     tap.command("list")(list_taps)
     tap.command("retire")(retire_taps)
     tap.command("withdraw")(withdraw)
+    tap.command("units")(tap_setup.write_units)
+    tap.command("record")(tap_setup.record)
     app.add_typer(tap, name="tap")
     token = typer.Typer(help="Say who may send, read and administer.", no_args_is_help=True)
     token.command("create")(create_token)

@@ -1,14 +1,19 @@
 """A node as a systemd service: `systemctl start` returns once it listens, and fails if it can't."""
 
 import os
-import shlex
+import re
 import socket
+from collections.abc import Sequence
+
+from hypersum.errors import HypersumError
 
 UNIT = """\
 [Unit]
 Description=hypersum node
 Wants=network-online.target
 After=network-online.target
+# A node must not start on the empty folder under its disk.
+RequiresMountsFor=/var/lib/hypersum
 StartLimitIntervalSec=0
 
 [Service]
@@ -41,8 +46,29 @@ WantedBy=multi-user.target
 
 
 def unit(program: str, port: int, *, ipv6: bool) -> str:
+    """Return the text of a node's unit."""
     listen = "::" if ipv6 else "0.0.0.0"
-    return UNIT.format(program=shlex.quote(program).replace("%", "%%"), port=port, listen=listen)
+    return UNIT.format(program=command_line([program]), port=port, listen=listen)
+
+
+def command_line(words: Sequence[str]) -> str:
+    """Write a program and its arguments so that systemd passes each on as it is."""
+    program, *arguments = words
+    if re.search(r"""["'\\]""", program):
+        raise HypersumError(
+            f"{program}: systemd runs no program with a quote or a backslash in its path: move it"
+        )
+    # Only in arguments does $ begin a variable.
+    return " ".join([quoted(program), *(quoted(word.replace("$", "$$")) for word in arguments)])
+
+
+def quoted(word: str) -> str:
+    """Write one word of a unit's setting, where % would begin a specifier."""
+    if not word.isprintable():
+        raise HypersumError(f"{word!r} has a character that a systemd unit can't hold: choose another name")
+    if re.fullmatch(r"[\w/.=-]+", word):
+        return word
+    return '"' + re.sub(r'["\\]', r"\\\g<0>", word).replace("%", "%%") + '"'
 
 
 def notify_ready() -> None:
