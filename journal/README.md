@@ -34,12 +34,14 @@ The testers, reviewers and developers that it names were language models.
 | [control-majority](control-majority.md) | A majority of control nodes restarts the catalog after 15 s, so an outage that used to wait for an operator ends in 17 to 19 s |
 | [control-plane](control-plane.md) | The coordinator works in short turns and sends only changes, so at 2,000 simulated nodes it no longer stalls for long enough to be replaced |
 | [coordinator-work](coordinator-work.md) | The coordinator looks only at open days and changed reports, and has a matrix read before its captures go. Workers list and count the settled days, and busy nodes aren't called down |
+| [counts-times-and-names](counts-times-and-names.md) | Exported counts are signed, hours are whole times in UTC, and our own names give way to a user's. A reference cycle made a roll-up's memory grow |
 | [coverage](coverage.md) | The receipts decide what is called complete. Readers are told of each stretch that a tap's files don't cover, judged by the pace of the files beside it |
 | [cost-of-rules](cost-of-rules.md) | The rules that ended 0.6.0's losses add no cost to a close or a backlog that shows above the noise |
 | [crowds](crowds.md) | Uploads reach the coordinator in batches, with their pieces packed, so it takes a full day from 954 stand-in senders in a minute where it managed 22 files a second. Bundles cut a tiny file from 36 ms to 7 |
 | [doubtful-records](doubtful-records.md) | A record waits for the next header, and its own checksums settle a doubt. `build` takes about a fifth more CPU |
 | [drill](drill.md) | `drill`, `packets` and windows run as jobs beside the pieces, and pass large results through scratch on the nodes. Nodes plan and lead them, and add up `--tap`. No node takes over another's pieces |
 | [earlier-figures](earlier-figures.md) | The benchmarks of releases up to 0.4.0, with the runs that failed |
+| [empty-answers](empty-answers.md) | An empty answer for a time that may lack packets ends with status 3, unless its output holds the caveats |
 | [etcd-gate](etcd-gate.md) | A supervisor doubts etcd's disk at every start, since plain etcd lost a write in 4 of 5 trials with an old disk. [control-majority](control-majority.md) has replaced its rule for starting |
 | [etcd-growth](etcd-growth.md) | etcd's files level off by themselves over a year's receipts, so they get no routine defragmenting |
 | [events-and-effects](events-and-effects.md) | The coordinator's shared state is a pure machine that checks each event's assumptions, which closed two races between awaits |
@@ -136,6 +138,7 @@ The testers, reviewers and developers that it names were language models.
 | [skew](skew.md) | Ranges are cut from samples in each round. Under a late scanner the busiest machine has 1.9 times the mean input and the largest task 2.3, against 53 times when partitioned by source |
 | [stand-ins](stand-ins.md) | A silent leaf is made again beside its round, and steps halve when terms are short |
 | [systemd](systemd.md) | Following the guide under a real systemd led to `Type=notify`, so a node that can't start no longer shows as running |
+| [tap-setup](tap-setup.md) | One command starts tcpdump with locks, names that never repeat and a filter for its own uploads, with or without systemd |
 | [sign-off-after-deletion](sign-off-after-deletion.md) | A deleted day counts the files that it took from each tap, and a watcher signs it off once it has sent as many again |
 | [archive](archive.md) | A client copies whole blobs to a folder or a bucket, and the run that has just read a day back is what lets it expire |
 | [archive-home](archive-home.md) | Days expire only into one archive, which the cluster knows by id and place |

@@ -111,7 +111,7 @@ def sighting(traffic, place, ends, **options):
         for pair, count in addressed(select({(day, hour): traffic[day, hour]}, **options)).items():
             sides = [("src", "dst").index(end) for end in ends if address(pair[0]).version == first.version]
             if others := {pair[1 - side] for side in sides if first <= address(pair[side]) <= last}:
-                hours.append(f"{day}T{hour:02}")
+                hours.append(f"{day}T{hour:02}:00:00Z")
                 packets, peers = packets + count, peers | others
     return place, min(hours, default=None), max(hours, default=None), packets, len(peers)
 

@@ -71,11 +71,13 @@ def sql(store, tmp_path_factory):
         f"export {ALL} --each hour --out {(path := tmp_path_factory.mktemp('export') / 'hours.parquet')}",
     )
     db = duckdb.connect(config={"threads": 1})
+    db.sql("SET TimeZone = 'UTC'")
     ends = db.sql(f"SELECT DISTINCT unnest([src, dst]) FROM '{path}' WHERE src != 'unaddressed'").fetchall()
     keys = ",".join(str((end, key(ip_address(end)))) for (end,) in ends)
     db.sql(
         f"CREATE TABLE cells AS WITH keys(text, key) AS (VALUES {keys}) "
-        f"SELECT e.*, s.key src_key, d.key dst_key FROM '{path}' e "
+        "SELECT e.* REPLACE (strftime(hour, '%Y-%m-%dT%H:%M:%SZ') AS hour), "
+        f"s.key src_key, d.key dst_key FROM '{path}' e "
         "LEFT JOIN keys s ON s.text = src LEFT JOIN keys d ON d.text = dst"
     )
     assert db.sql("SELECT sum(packets) FROM cells").fetchall()[0] == (
@@ -90,7 +92,7 @@ def within(end, places):
 
 
 def hour(number):
-    return f"{FIRST + timedelta(hours=number):%FT%H}"
+    return f"{FIRST + timedelta(hours=number):%FT%TZ}"
 
 
 def questions(store, count, seed, new=True):
@@ -130,7 +132,7 @@ def test_cells_and_top_lists(store, sql):
         assert sorted(rows(store, f"top {typed} --by {by} -n 9999")) == sorted(expected), typed
 
 
-@pytest.mark.parametrize(("each", "length"), [("hour", 13), ("day", 10)])
+@pytest.mark.parametrize(("each", "length"), [("hour", 20), ("day", 10)])
 def test_series_have_their_empty_periods(store, sql, each, length, tmp_path):
     for n, (typed, where, hours) in enumerate(questions(store, 6, seed=each)):
 

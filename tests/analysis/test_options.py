@@ -57,12 +57,12 @@ def test_seen_takes_a_feed(store, tmp_path):
     line = f"seen 2d..{DAY} --either @{tmp_path}/feed.csv"
     assert [tuple(row.values()) for row in read(store, line)] == [
         ("9.9.9.9", None, None, 0, 0),
-        ("10.0.0.0/16", f"{EARLIER}T22", f"{DAY}T14", 63, 5),
-        (A, f"{EARLIER}T22", f"{DAY}T14", 11, 1),
+        ("10.0.0.0/16", f"{EARLIER}T22:00:00Z", f"{DAY}T14:00:00Z", 63, 5),
+        (A, f"{EARLIER}T22:00:00Z", f"{DAY}T14:00:00Z", 11, 1),
     ]
-    assert run(store, line).stdout.split()[-5:] == [A, f"{EARLIER}T22", f"{DAY}T14", "11", "1"]
+    assert run(store, line).stdout.split()[-5:] == [A, f"{EARLIER}T22:00:00Z", f"{DAY}T14:00:00Z", "11", "1"]
     (sent,) = read(store, f"seen {DAY} --src {B} --dst 8.0.0.0/8")
-    assert (sent["first"], sent["last"], sent["packets"]) == (f"{DAY}T09", f"{DAY}T09", 50)
+    assert (sent["first"], sent["last"], sent["packets"]) == (f"{DAY}T09:00:00Z", f"{DAY}T09:00:00Z", 50)
 
 
 def test_labels_from_a_table_and_a_maxmind_database(store, tmp_path):

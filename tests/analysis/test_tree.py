@@ -172,7 +172,9 @@ def test_seen_counts_peers_over_more_days_than_a_scan_has_slices():
         store.publish(day, {n % 24: [ipv4_cells([77, 1000 + n // 2, 5], [1000 + n, 77, 6], 1)]})
     listed = ends_of(entries([SCANNER, "0.0.0.76/30"]))
     (found,) = seen(View.open(store, Selection(tuple(days))), listed, ("src", "dst"), unseen=True)
-    assert [astuple(one)[1:] for one in found] == [(f"{days[0]}T00", f"{days[-1]}T23", 1200, 600)] * 2
+    assert [astuple(one)[1:] for one in found] == [
+        (f"{days[0]}T00:00:00Z", f"{days[-1]}T23:00:00Z", 1200, 600)
+    ] * 2
 
 
 def test_a_root_that_only_says_that_it_is_at_work_is_overtaken():

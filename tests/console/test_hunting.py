@@ -225,10 +225,10 @@ def test_an_address_leads_to_its_ports_and_bytes(browser, running):
     assert found == [[OTHER, "253", "\u2013", "3,400", "100"], [SERVER, "253", "\u2013", "1,802", "53"]]
     assert texts(browser, ".drill tbody a") == [OTHER, SERVER]
     enter(browser, "fields", "hour,tap")
-    wait_for(browser, ".drill tbody", "T09tap")
+    wait_for(browser, ".drill tbody", "T09:00:00Ztap")
     assert [(*row[:2], row[-1]) for row in rows(browser, ".drill")] == [
-        (f"{TUESDAY}T07", "tap", "103"),
-        (f"{TUESDAY}T09", "tap", "50"),
+        (f"{TUESDAY}T07:00:00Z", "tap", "103"),
+        (f"{TUESDAY}T09:00:00Z", "tap", "50"),
     ]
     enter(browser, "port", "99999")
     wait_for(browser, ".drill-by .mistake", "0 to 65535")

@@ -36,7 +36,7 @@ def test_a_dashboard_asks_over_a_night(running):
     assert get("top", by="dst-packets", group="sites.csv")["entries"][1] == {"address": "other", "value": 27}
     assert [get("stats", **by)["n_destinations"] for by in ({}, {"group_dst": "sites.csv"})] == [4, 2]
     (contact,) = get("seen", either=NEW, links="true")["entries"]
-    assert list(contact.values()) == [NEW, OURS, 1, 2, 7, "2020-02-02T23", "2020-02-03T01"]
+    assert list(contact.values()) == [NEW, OURS, 1, 2, 7, "2020-02-02T23:00:00Z", "2020-02-03T01:00:00Z"]
 
 
 @pytest.mark.parametrize(

@@ -15,11 +15,11 @@ import hypersum
 from hypersum.analysis.algebra.day import Day
 from hypersum.analysis.export import files
 from hypersum.analysis.export.files import export
-from hypersum.analysis.export.grb import write_grb
 from hypersum.analysis.view import View
 from hypersum.errors import HypersumError
 from tests.exports.samples import DAY, in_order, view_of
 from tests.exports.samples import hypersum as run
+from tests.support.exports.old_grb import write_grb_of_0_4_0
 from tests.support.exports.sample_day import HOURS, IPV4
 
 graphblas = pytest.importorskip("graphblas")
@@ -55,8 +55,8 @@ def test_an_export_by_the_hour(tmp_path, kind):
     export(view := view_of(HOURS), kind, tmp_path / "file", each="hour")
     table = (pandas.read_csv if kind == "csv" else pandas.read_parquet)(tmp_path / "file")
     assert list(table) == ["src", "dst", "packets", "hour"]
-    assert list(table.itertuples(index=False)) == [
-        (*cell, f"{DAY}T{hour:02}") for hour in HOURS for cell in in_order(HOURS[hour])
+    assert list(table.assign(hour=pandas.to_datetime(table.hour)).itertuples(index=False)) == [
+        (*cell, pandas.Timestamp(f"{DAY}T{hour:02}:00Z")) for hour in HOURS for cell in in_order(HOURS[hour])
     ]
     assert hypersum.read(tmp_path / "file").equals(Day(view, 10**6))
 
@@ -138,7 +138,7 @@ def test_a_rest_file_of_another_export_is_never_added(tmp_path, kind):
 
 
 def test_a_grb_of_an_earlier_release_has_no_notes_and_is_whole_with_its_rest_named(tmp_path, monkeypatch):
-    monkeypatch.setattr(files, "write_grb", lambda cells, out, name: write_grb(cells, out, lambda: ""))
+    monkeypatch.setattr(files, "write_grb", write_grb_of_0_4_0)
     export(view := view_of(HOURS), "grb", path := tmp_path / "old")
     with pytest.raises(hypersum.HypersumError, match=r"old\.rest\.csv.*name both"):
         hypersum.read(path)

@@ -11,6 +11,7 @@ from hypersum.analysis.export.files import export
 from hypersum.analysis.export.grb import write_grb
 from hypersum.store import durable
 from tests.exports.samples import view_of
+from tests.support.exports.old_grb import write_grb_of_0_4_0
 from tests.support.exports.sample_day import HOURS, IPV4
 
 
@@ -74,7 +75,7 @@ def lay_out(folder, state):
 @pytest.mark.parametrize("second", [{"hour": "7"}, IPV4], ids=str)
 def test_an_export_can_be_read_after_two_in_a_row_were_killed(tmp_path, monkeypatch, first, second):
     def older(cells, out, name):
-        write_grb(cells, out, lambda: name().partition(" Its SHA")[0] if first == "0.5.0" else "")
+        write_grb(cells, out, lambda: name().partition(" Its SHA")[0])
 
     def whole():
         """A matrix of 0.4.0 gets its rest only if that is named too."""
@@ -82,7 +83,7 @@ def test_an_export_can_be_read_after_two_in_a_row_were_killed(tmp_path, monkeypa
 
     with monkeypatch.context() as patch:
         if first != "this release":
-            patch.setattr(files, "write_grb", older)
+            patch.setattr(files, "write_grb", older if first == "0.5.0" else write_grb_of_0_4_0)
         export(view_of(HOURS), "grb", out := tmp_path / "day.grb")
     views = view_of(HOURS), view_of(HOURS, **second), view_of(HOURS, hour="0")
     totals = list(map(addressed, views))
@@ -130,7 +131,7 @@ def test_a_rest_that_is_named_beside_its_matrix_counts_once(tmp_path, monkeypatc
 
 
 def test_a_grb_of_an_earlier_release_does_not_get_the_rest_of_another_export(tmp_path, monkeypatch):
-    monkeypatch.setattr(files, "write_grb", lambda cells, out, name: write_grb(cells, out, lambda: ""))
+    monkeypatch.setattr(files, "write_grb", write_grb_of_0_4_0)
     export(view_of(HOURS), "grb", tmp_path / "other")
     export(view_of(HOURS, **IPV4), "grb", path := tmp_path / "old")
     own = total(path)

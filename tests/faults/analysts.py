@@ -139,7 +139,9 @@ class Analysts:
 
     def drill(self):
         got = self.json("drill", "--by", "tap,hour,src,dst")
-        rows = [((r["tap"], int(r["hour"][-2:]), r["src"], r["dst"]), r["packets"], r["bytes"]) for r in got]
+        rows = [
+            ((r["tap"], int(r["hour"][11:13]), r["src"], r["dst"]), r["packets"], r["bytes"]) for r in got
+        ]
         want = [
             ((tap, hour, src, dst or "ethertype-0x0806"), count, count * len(captures.frame((src, dst))))
             for (tap, hour, (src, dst)), count in Counter(

@@ -82,6 +82,8 @@ class Wire:
             done = subprocess.run(line, capture_output=True, text=True, timeout=COMMAND_S)
         except subprocess.TimeoutExpired as error:
             raise Failed(f"no answer in {COMMAND_S} s") from error
+        if done.returncode == 3:  # An empty answer for a time with gaps. It is judged like any other.
+            return "[]" if "--json" in line else done.stdout
         if done.returncode:
             raise Failed(done.stderr[-3000:] or f"exit status {done.returncode}")
         return done.stdout

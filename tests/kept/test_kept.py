@@ -60,7 +60,7 @@ def either(p, *prefixes):
 
 SELECTIONS = {
     "": lambda p: True,
-    "--hour 22 --exclude 10.0.1.0/24": lambda p: p.hour[-2:] == "22" and not either(p, "10.0.1.0/24"),
+    "--hour 22 --exclude 10.0.1.0/24": lambda p: p.hour[11:13] == "22" and not either(p, "10.0.1.0/24"),
     "--either 10.0.1.1,2001:db8:3::/48": lambda p: either(p, "10.0.1.1", "2001:db8:3::/48"),
     "--dst 10.0.2.2 --proto tcp,17 --port 0,8-9": lambda p: (
         p.dst == "10.0.2.2" and p.proto in ("tcp", "udp") and bool({p.sport, p.dport} & {0, 8, 9})
@@ -301,7 +301,7 @@ def test_a_tap_s_sums_lie_on_the_nodes_and_are_made_again_when_gone(nodes):
         host = own[end].src
         assert west[host, :].sum() == sum(p.src == host for p in own) > 0
         assert west.hour(22)[:, own[0].dst].sum() == sum(
-            p.dst == own[0].dst and p.hour[-2:] == "22" for p in own
+            p.dst == own[0].dst and p.hour[11:13] == "22" for p in own
         )
         assert scratch()
         for path in scratch():

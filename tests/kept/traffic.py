@@ -34,11 +34,11 @@ class Packet(NamedTuple):
 
     @property
     def hour(self):
-        return self.time[:13]
+        return self.time[:13] + ":00:00Z"
 
     @property
     def minute(self):
-        return self.time[:16]
+        return self.time[:16] + ":00Z"
 
     @property
     def record(self):

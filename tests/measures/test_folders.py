@@ -57,7 +57,7 @@ def test_min_packets_judges_a_link_and_not_its_services(store, least):
 
 def test_each_hour_has_its_bytes(store):
     done = run("export", DAY, "--bytes", "--each", "hour", "--min-packets", 5, "--store", store)
-    hourly = sums(PACKETS, lambda p, _: (*p.pair, f"{DAY}T{p.time_us // 3_600_000_000 % 24:02}"))
+    hourly = sums(PACKETS, lambda p, _: (*p.pair, f"{DAY}T{p.time_us // 3_600_000_000 % 24:02}:00:00Z"))
     expected = {key: value for key, value in hourly.items() if value[0] >= 5}
     assert keyed(list(csv.DictReader(done.out.splitlines())), "src", "dst", "hour") == expected != hourly
 

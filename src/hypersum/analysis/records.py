@@ -1,9 +1,10 @@
 """Lists of results that a notebook can turn into a table."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from importlib import import_module
 from typing import TYPE_CHECKING, Any, TypeVar
 
+from hypersum.analysis.export.counts import signed
 from hypersum.errors import HypersumError
 from hypersum.forks import Lock
 
@@ -20,15 +21,30 @@ class MissingExtra(HypersumError, ImportError):
 
 
 class Records(list[T]):
-    """A list of structs or dictionaries. `kind` gives an empty one its columns."""
+    """A list of structs or dictionaries. `kind` gives an empty one its columns.
 
-    def __init__(self, rows: Iterable[T] = (), kind: type | None = None) -> None:
+    `caveats` says why the days behind it may not be whole. An empty list shows them, lest it pass for quiet.
+    """
+
+    def __init__(self, rows: Iterable[T], kind: type | None, caveats: Sequence[str]) -> None:
         super().__init__(rows)
-        self._fields = getattr(kind, "__struct_fields__", ())
+        self._fields, self.caveats = getattr(kind, "__struct_fields__", ()), list(caveats)
+
+    def __repr__(self) -> str:
+        return super().__repr__() + ("" if self else "".join(f"\n# {text}" for text in self.caveats))
 
     def to_pandas(self) -> "pandas.DataFrame":
         """Return a column for each field, and for each field of a struct within."""
-        return extra("pandas").DataFrame(list(map(_flat, self)), columns=None if self else self._fields)
+        return frame(list(map(_flat, self)), None if self else self._fields, self.caveats)
+
+
+def frame(rows: Sequence[Any], columns: Sequence[str] | None, caveats: Sequence[str]) -> "pandas.DataFrame":
+    """Return a pandas table whose counts are signed, with the caveats in its `attrs`."""
+    table = extra("pandas").DataFrame(rows, columns=columns)
+    for name in table.select_dtypes("uint64"):  # pandas chooses that by itself for a number of 2^63.
+        table[name] = signed(table[name])
+    table.attrs["caveats"] = list(caveats)
+    return table
 
 
 def _flat(row: Any) -> dict[str, Any]:

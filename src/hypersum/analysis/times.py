@@ -11,6 +11,7 @@ Hours = tuple[int, ...]
 
 MAX_DAYS = 3660
 _DAY = len(HOURS)
+_ON_THE_HOUR = ":00:00Z"
 
 
 def parse_time(text: str, *, so_far: bool = False, before: tuple[str, int] | None = None) -> dict[str, Hours]:
@@ -53,6 +54,7 @@ def parse_since(text: str, before: tuple[str, int]) -> dict[str, Hours]:
 def _numbers(text: str) -> range:
     """Return the hours of a day, or one of them, counted from the calendar's start."""
     day, marked, hour = text.partition("T")
+    hour = hour.removesuffix(_ON_THE_HOUR)  # As results have it.
     first = date.fromisoformat(parse_day(day if hour[:1].isdigit() else text)).toordinal() * _DAY
     if marked and not (re.fullmatch("[0-9]{1,2}", hour) and int(hour) in HOURS):
         raise HypersumError(f"{text!r} is not an hour: use 00 to 23 and no minutes, as in {day}T14")
@@ -76,7 +78,13 @@ def days_text(days: Sequence[str]) -> str:
 
 
 def hour_text(day: str, hour: int) -> str:
+    """Write an hour in the short form of a selection."""
     return f"{day}T{hour:02}"
+
+
+def period_text(day: str, hour: int | None) -> str:
+    """Write a day, or one of its hours, as a value in a result. Other tools can't read the short form."""
+    return day if hour is None else hour_text(day, hour) + _ON_THE_HOUR
 
 
 def parse_hours(text: str) -> Hours:

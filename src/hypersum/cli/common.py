@@ -20,6 +20,7 @@ if TYPE_CHECKING:
     from hypersum.client.cluster import Cluster
 
 STORE_VARIABLE = "HYPERSUM_STORE"
+EMPTY_AND_INCOMPLETE = 3  # An exit status: see `found_nothing`.
 
 Store = Annotated[
     Path,
@@ -34,6 +35,7 @@ AlsoNamed = Annotated[
 ]
 
 told_caveats: "list[Caveat]" = []  # Of the views that the running command has opened.
+told_lacks: list[str] = []  # The texts of those among them that say that selected packets may be missing.
 
 
 def connect(store: Path, patience_s: float = math.inf) -> "Cluster":
@@ -68,6 +70,20 @@ def note(message: str) -> None:
     sys.stderr.write(printable(message) + "\n")
 
 
+def found_nothing(*, as_json: bool = False) -> None:
+    """End the command with status 3 if packets of the selected time may be missing, and otherwise return.
+
+    Call it when an answer is empty and its output has no place for caveats, since it would then pass for a
+    quiet time. With `as_json`, call it before printing the empty list, whose place the caveats take.
+    """
+    if not told_lacks:
+        return
+    if as_json:
+        print(msgspec.json.encode({"caveats": _doubts(None)}).decode())
+    note("hypersum: nothing was found, but that time may be incomplete, so it needn't have been quiet")
+    raise typer.Exit(EMPTY_AND_INCOMPLETE)
+
+
 def print_json(value: object) -> None:
     """Print one line of JSON at once, so that a script can follow a long command."""
     sys.stdout.write(_with_caveats(msgspec.json.encode(value), getattr(value, "day", None)).decode() + "\n")
@@ -85,8 +101,16 @@ def print_json_chunks(chunks: Iterable[bytes]) -> None:
     chunks, head = iter(chunks), b""
     while len(head) < len(b"[{}") and (chunk := next(chunks, None)) is not None:
         head += chunk
+    if head.startswith(b"[]"):
+        found_nothing(as_json=True)
     sys.stdout.buffer.write(_with_caveats(head, None))
     sys.stdout.buffer.writelines(chunks)
+
+
+def _doubts(day: object) -> "list[Caveat]":
+    """Return the caveats that JSON holds: those of one day, or with None those of all."""
+    doubts = (caveat for caveat in told_caveats if caveat.is_shortfall and caveat.kind != "so_far")
+    return [caveat for caveat in doubts if day in (None, caveat.day)]
 
 
 def _with_caveats(encoded: bytes, day: object) -> bytes:
@@ -94,9 +118,7 @@ def _with_caveats(encoded: bytes, day: object) -> bytes:
 
     A list stays a list, and a whole day's JSON has no such field, so scripts read both as before.
     """
-    doubts = (caveat for caveat in told_caveats if caveat.is_shortfall and caveat.kind != "so_far")
-    own = [caveat for caveat in doubts if day in (None, caveat.day)]
-    if not own or not encoded.startswith((b'{"', b'[{"')):
+    if not (own := _doubts(day)) or not encoded.startswith((b'{"', b'[{"')):
         return encoded
     # They come last, so that no other field moves. Latin-1 has a character for each byte.
     end = json.JSONDecoder().raw_decode(encoded.decode("latin-1"), encoded.index(b"{"))[1] - 1

@@ -4,7 +4,15 @@ from typing import Annotated, Literal
 
 import typer
 
-from hypersum.cli.common import Json, count_text, note, output_path, print_columns, print_json_list
+from hypersum.cli.common import (
+    Json,
+    count_text,
+    found_nothing,
+    note,
+    output_path,
+    print_columns,
+    print_json_list,
+)
 from hypersum.cli.selection import SUM_OPTIONS, Choice, LabelFiles, open_labels, selects
 from hypersum.errors import NotFound
 from hypersum.paths import is_file
@@ -58,6 +66,8 @@ def drill(
                 columns[name] = [None if port is None else str(port) for port in columns[name]]
             headers = sorted(columns, key=lambda name: name.endswith("label"))
             print_columns(headers, [columns[name] for name in headers])
+    if not found.count:
+        found_nothing()
     if n and n < found.count:
         note(f"the largest {n:,} of {found.count:,} rows, which have {found.packets:,} packets in all")
 
@@ -73,6 +83,7 @@ def packets(
 ) -> None:
     """Write the selected packets themselves in order of time, while their captures are kept."""
     from hypersum.analysis.export.notes import noting
+    from hypersum.analysis.export.output import is_stream
     from hypersum.analysis.export.pcap import packet_file
     from hypersum.analysis.kept.conditions import Conditions
     from hypersum.analysis.kept.packets import write_packets
@@ -95,3 +106,5 @@ def packets(
         )
         raise NotFound(f"{out} {share} selected packets: {found.cause}")
     note(f"{count_text(found.chosen, 'packet')} from {count_text(len(found.captures), 'capture')}")
+    if not found.chosen and (path is None or is_stream(path)):
+        found_nothing()

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from hypersum.cli.common import Json, note, output_path, print_json
+from hypersum.cli.common import Json, found_nothing, note, output_path, print_json
 from hypersum.cli.selection import ByService, Group, GroupDst, GroupSrc, WithBytes, selects
 from hypersum.errors import HypersumError
 from hypersum.paths import exists
@@ -44,12 +44,20 @@ def export(
 ) -> None:
     """Write the selected cells for other tools."""
     from hypersum.analysis.export import files as export
+    from hypersum.analysis.export.output import is_stream
 
     path = output_path(out)
     ending = Path(out).suffix[1:].lower() or Format.csv
     if not (kind := kind or Format.__members__.get(ending)):
         # Plain CSV under a name such as day.csv.gz or day.json would fail only when it is read.
         raise HypersumError(f"{out}: no format has that ending: use .{', .'.join(Format)}, or give --format")
+
+    def on_empty() -> None:
+        if kind != Format.parquet and (
+            path is None or is_stream(path)
+        ):  # The others come with their caveats.
+            found_nothing()
+
     if group or group_src or group_dst:
         from hypersum.analysis.export.groups import export_groups
         from hypersum.analysis.query.groups import Grouped
@@ -57,7 +65,7 @@ def export(
         if anonymize or by_service:
             raise HypersumError("groups are exported without --anonymize and --by-service: drop those")
         grouped = Grouped.of(view.in_bytes() if with_bytes else view, group, group_src, group_dst)
-        return export_groups(grouped, kind, path, each)
+        return export_groups(grouped, kind, path, each, on_empty)
     key = None
     if anonymize is not None:
         from hypersum.analysis.export.anonymize import read_key
@@ -66,7 +74,7 @@ def export(
         if path and exists(path) and path.samefile(anonymize):
             raise HypersumError(f"{out} is the key: write to another file")
     if rest := export.export(
-        view, kind, path, key=key, each=each, with_bytes=with_bytes, by_service=by_service
+        view, kind, path, key=key, each=each, with_bytes=with_bytes, by_service=by_service, on_empty=on_empty
     ):
         note(f"{kind} holds only IPv4: the IPv6 and unaddressed cells are in {rest}")
 

@@ -12,6 +12,7 @@ from hypersum.cli.common import (
     Json,
     Store,
     count_text,
+    found_nothing,
     note,
     print_json,
     print_json_chunks,
@@ -190,7 +191,11 @@ def print_cells(
 
     write = listing.as_json if as_json else listing.as_table
     chunks = write(batches, view.selection.rollup, names, label if labels else None)
-    print_json_chunks(chunks) if as_json else sys.stdout.buffer.writelines(chunks)
+    if as_json:
+        return print_json_chunks(chunks)
+    sys.stdout.buffer.write(next(chunks))  # The headings.
+    if not sum(map(sys.stdout.buffer.write, chunks)):
+        found_nothing()
 
 
 @selects(new_since=True)
@@ -240,7 +245,7 @@ def stats(
 ) -> None:
     """Print the Graph Challenge's nine quantities, and the wire bytes, over addressed packets."""
     from hypersum.analysis.query import stats as measures
-    from hypersum.analysis.times import hour_text
+    from hypersum.analysis.times import period_text
 
     if tsv and (as_json or degrees or with_bytes):
         raise HypersumError("stats.tsv has a fixed form: use --tsv without --json, --degrees and --bytes")
@@ -260,7 +265,7 @@ def stats(
         found = Grouped.of(view, group, group_src, group_dst).reports(list(parts.values()))
     else:
         found = measures.reports(list(parts.values()), zones, degrees=degrees, with_bytes=not tsv)
-    names = [day if hour is None else hour_text(day, hour) for day, hour in parts]
+    names = [period_text(day, hour) for day, hour in parts]
     if tsv:
         print(measures.tsv(dict(zip(names, found, strict=True))), end="")
     elif as_json and each:
@@ -271,6 +276,8 @@ def stats(
     else:
         _print_reports(dict(zip(names, found, strict=True)), each)
         print_lack_of_bytes(view)
+    if not as_json and not any(report.stats.n_packets for report in found):
+        found_nothing()
 
 
 def _print_windows(view: "View", sizes: list[str], *, degrees: bool, tsv: bool, as_json: bool) -> None:
@@ -281,7 +288,8 @@ def _print_windows(view: "View", sizes: list[str], *, degrees: bool, tsv: bool, 
     if as_json:
         return print_json_list([window.as_json()] for window in found)
     if not (rows := list(found)):
-        return note("no tap has a whole window of selected, addressed packets")
+        note("no tap has a whole window of selected, addressed packets")
+        return found_nothing()
     reports = {f"{w.tap}/{w.window}/{w.index}": measures.Report(w.stats, w.degrees, {}) for w in rows}
     if tsv:
         return print(measures.tsv(reports), end="")

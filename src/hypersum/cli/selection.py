@@ -1,5 +1,6 @@
 """The options by which every reading command selects cells, written once."""
 
+import dataclasses
 import functools
 import gc
 import inspect
@@ -11,7 +12,16 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from hypersum.cli.common import Store, connect, note, print_json, print_table, told_caveats
+from hypersum.cli.common import (
+    Store,
+    connect,
+    found_nothing,
+    note,
+    print_json_list,
+    print_table,
+    told_caveats,
+    told_lacks,
+)
 from hypersum.paths import is_file
 
 if TYPE_CHECKING:
@@ -146,6 +156,8 @@ def announced(view: "View") -> "View":
     """
     for caveat in view.notes():
         announce(caveat)
+    # A gap in the time before --new-since can only add links to an answer.
+    told_lacks.extend(dataclasses.replace(view, earlier=None).warnings())
     return view
 
 
@@ -183,6 +195,7 @@ def selects(
                 command(**{"view": choice.open()} if "view" in own else {"choice": choice}, **options)
             finally:
                 told_caveats.clear()
+                told_lacks.clear()
 
         parameters = [
             parameter.replace(kind=inspect.Parameter.KEYWORD_ONLY)
@@ -214,8 +227,10 @@ def print_rows(rows: Sequence[object], headers: Sequence[str], labels: "Labels",
 
     records = labels.added_to(rows)
     if as_json:
-        print_json(records)
+        print_json_list([records] if records else [])
         return
     names = [name for name in LABEL_FIELDS.values() if records and name in records[0]]
     fields = [*(name for name in (records[0] if records else ()) if name not in names), *names]
     print_table([*headers, *names], ([record[name] for name in fields] for record in records))
+    if not records:
+        found_nothing()

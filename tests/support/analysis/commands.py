@@ -9,6 +9,7 @@ from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
 from hypersum.build import build
+from hypersum.cli.common import EMPTY_AND_INCOMPLETE
 from hypersum.cli.main import make_app
 from tests.analysis import oracle
 from tests.analysis.oracle import DAYS
@@ -24,7 +25,11 @@ def run(store, line):
 
 
 def read(store, line):
+    """Return a command's JSON. An empty answer is [], whether or not its time has gaps."""
     result = run(store, line + " --json")
+    if result.exit_code == EMPTY_AND_INCOMPLETE:
+        assert list(json.loads(result.stdout)) == ["caveats"]
+        return []
     assert result.exit_code == 0, result.output
     return json.loads(result.stdout)
 

@@ -17,7 +17,7 @@ def read_csv(path):
 def read_grb(path):
     graphblas = pytest.importorskip("graphblas")
     matrix = graphblas.Matrix.ss.deserialize(path.read_bytes())
-    assert (matrix.shape, matrix.dtype) == ((2**32, 2**32), graphblas.dtypes.UINT64)
+    assert (matrix.shape, matrix.dtype) == ((2**32, 2**32), graphblas.dtypes.INT64)
     triples = numeric(*matrix.to_coo())
     assert matrix.reduce_rowwise().reduce(allow_empty=False).new() == sum(n for _, _, n in triples)
     return triples

@@ -6,6 +6,7 @@ Values are exact integers until something is divided, and a zero is the same as 
 
 import heapq
 import html
+import json
 import operator
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
@@ -35,6 +36,7 @@ from hypersum.analysis.algebra.terms import (
     values,
 )
 from hypersum.analysis.export import text
+from hypersum.analysis.export.provenance import CAVEATS_KEY
 from hypersum.analysis.export.workers import batches
 from hypersum.analysis.records import extra
 from hypersum.analysis.rows import column_of, row_of
@@ -220,13 +222,18 @@ class Array(Public, Generic[A, K]):
         from hypersum.analysis.export.arrow import array, strings
 
         empty = valued(Section.SRC4, np.empty((0, 1), np.uint64), np.empty(0, self._term.dtype))
+        notes = {CAVEATS_KEY: json.dumps(caveats)} if (caveats := self.caveats) else None
         for cells in chain([empty], batches(chunks, BATCH_WORDS)):
             keys = map(strings, text.key_text(cells, self._term.rollup)[: len(self._axes)])
-            yield pa.record_batch([*keys, array(values(cells))], names=[*self._axes, self._term.unit])
+            yield pa.record_batch(
+                [*keys, array(values(cells))], names=[*self._axes, self._term.unit], metadata=notes
+            )
 
     def to_pandas(self) -> "pandas.DataFrame":
         extra("pandas")
-        return self.to_arrow().to_pandas()
+        table = self.to_arrow().to_pandas()
+        table.attrs["caveats"] = self.caveats
+        return table
 
     def __repr__(self) -> str:
         rows, notes = self._shown()

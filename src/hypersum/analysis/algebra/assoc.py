@@ -76,7 +76,9 @@ class Vector(Array["Vector", str]):
         return self._extreme(np.minimum)
 
     def top(self, n: int = 20) -> Records[top.Ranked]:
-        return Records((top.Ranked(*entry) for entry in self.largest(top.check_length(n))), top.Ranked)
+        return Records(
+            (top.Ranked(*entry) for entry in self.largest(top.check_length(n))), top.Ranked, self.caveats
+        )
 
     def distribution(self) -> Distribution:
         """Count the addresses by value, in bins of powers of two, and fit a law to them."""
@@ -216,13 +218,15 @@ class Assoc(Array["Assoc", tuple[str, str]]):
     def top(self, by: top.Measure | top.ByteMeasure, n: int = 20) -> Records[Any]:
         """Rank rows, columns or cells. The measures that name packets add up the values."""
         if view := self._packets():
-            return Records(top.top(view, by, n), top.Link if "link" in by else top.Ranked)
+            return Records(top.top(view, by, n), top.Link if "link" in by else top.Ranked, self.caveats)
         if by in top.IN_BYTES:
             raise HypersumError(
                 f"only a day has {by}: compute from day.bytes, and rank by {top.IN_BYTES[by]}"
             )
         if top.check_measure(by) == "links":
-            return Records((top.Link(*key, n) for key, n in self.largest(top.check_length(n))), top.Link)
+            return Records(
+                (top.Link(*key, n) for key, n in self.largest(top.check_length(n))), top.Link, self.caveats
+            )
         counted = self.logical() if by.startswith("fan") else self
         return counted.sum(axis=1 if by in ("fan-out", "src-packets") else 0).top(n)
 

@@ -34,7 +34,7 @@ from hypersum.analysis.query.seen import Sighting, seen
 from hypersum.analysis.query.series import Point, series
 from hypersum.analysis.query.stats import Stats
 from hypersum.analysis.query.top import Link, Measure, Ranked
-from hypersum.analysis.records import Records, extra
+from hypersum.analysis.records import Records, frame
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.services import parse_service
 from hypersum.analysis.store import open_source
@@ -102,7 +102,7 @@ class Day(Assoc):
 
     def windows(self, sizes: int | str | Iterable[int | str], *, degrees: bool = False) -> Records[Window]:
         """Measure every so many consecutive addressed packets of each tap, as `stats --window` does."""
-        return Records(windows(self._view, parse_sizes(sizes), degrees=degrees), Window)
+        return Records(windows(self._view, parse_sizes(sizes), degrees=degrees), Window, self.caveats)
 
     def host(self, address: str, *, each: Each = "hour") -> host.Host:
         return host.host(self._in_packets("host"), str(address), each=each)
@@ -113,13 +113,13 @@ class Day(Assoc):
 
     def series(self, each: Each = "hour") -> Records[Point]:
         """Return the totals of every hour or day, also of those with no packet."""
-        return Records(series(self._in_packets("series"), each), Point)
+        return Records(series(self._in_packets("series"), each), Point, self.caveats)
 
     def seen(self, keys: Keys, *, links: bool = False, n: int = MAX_PEERS) -> Records[Any]:
         """Say when each of these was at either end of a packet, or with `links` with whom, as `seen` does."""
         asked: Any = self._in_packets("seen"), listed(keys), ("src", "dst")
         batches = contacts(*asked, most_peers=index(n)) if links else seen(*asked, unseen=False)  # type: ignore[misc]
-        return Records(chain.from_iterable(batches), Contact if links else Sighting)
+        return Records(chain.from_iterable(batches), Contact if links else Sighting, self.caveats)
 
     def group(
         self, both: File | None = None, *, src: File | None = None, dst: File | None = None
@@ -161,7 +161,7 @@ class Day(Assoc):
                 raise HypersumError(
                     f"{found.count:,} rows are over the limit of {most:,}: give n, or max_cells"
                 )
-            return Records(found.rows)
+            return Records(found.rows, None, self.caveats)
 
     def hunt(
         self,
@@ -191,7 +191,7 @@ class Day(Assoc):
         )
         for note in notes:
             warnings.warn(note, stacklevel=2)
-        return Records(found, Finding)
+        return Records(found, Finding, self.caveats)
 
     def _narrowed(self, term: Term) -> Self:
         if isinstance(term, Stored):
@@ -205,11 +205,16 @@ class ByGroup(Public):
     def __init__(self, grouped: Grouped, max_cells: int, unit: str) -> None:
         self._grouped, self._max_cells, self._unit = grouped, max_cells, unit
 
+    @property
+    def caveats(self) -> list[str]:
+        """Why the days behind these sums may not be whole."""
+        return self._grouped.view.caveats()
+
     def __iter__(self) -> Iterator[tuple[str, str, int]]:
         return chain.from_iterable(zip(*batch, strict=True) for batch in self._grouped.batches())
 
     def top(self, by: Measure, n: int = 20) -> Records[Any]:
-        return Records(self._grouped.top(by, n), Link if by == "links" else Ranked)
+        return Records(self._grouped.top(by, n), Link if by == "links" else Ranked, self.caveats)
 
     def stats(self) -> Stats:
         return self._grouped.stats()
@@ -217,7 +222,7 @@ class ByGroup(Public):
     def to_pandas(self) -> Any:
         rows = list(islice(self, self._max_cells // OBJECT_COST + 1))
         check_size(len(rows), self._max_cells // OBJECT_COST)
-        return extra("pandas").DataFrame(rows, columns=["src", "dst", self._unit])
+        return frame(rows, ["src", "dst", self._unit], self.caveats)
 
 
 def _name(days: Days) -> str:

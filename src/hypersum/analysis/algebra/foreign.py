@@ -26,6 +26,7 @@ from hypersum.analysis.export.notes import notes_of, parse_notes, read_notes
 from hypersum.analysis.export.pairs import digest_of, find_rest, is_leftover, rest_of
 from hypersum.analysis.export.provenance import (
     BYTES_NOTE,
+    CAVEATS_KEY,
     D4M_MARK,
     REST_SUFFIX,
     is_own,
@@ -197,7 +198,9 @@ class _Reader:
             matrix = source.tocoo()
             self._add_indexed(matrix.shape, (*matrix.coords, matrix.data), notes)
         elif hasattr(source, "__arrow_c_stream__"):
-            self._add_batches(pa.RecordBatchReader.from_stream(source))
+            batches = pa.RecordBatchReader.from_stream(source)
+            self._caveats += _caveats_in(batches.schema) or getattr(source, "attrs", {}).get("caveats", [])
+            self._add_batches(batches)
         else:
             raise HypersumError("give a path, an Arrow or pandas table, or a GraphBLAS or SciPy matrix")
 
@@ -205,7 +208,7 @@ class _Reader:
         with pyarrow.parquet.ParquetFile(path) as file:
             metadata = file.schema_arrow.metadata or {}
             selection = metadata.get(b"hypersum.selection", b"").decode()
-            self._caveats += map(str, json.loads(metadata.get(b"hypersum.caveats", b"[]")))
+            self._caveats += _caveats_in(file.schema_arrow)
             if len(ends := re.findall(r'"rollup_(?:src|dst)":"([0-9,]+)"', selection)) == 2:
                 self._note(Rollup(*map(parse_lengths, ends)))
             self._add_batches(file.iter_batches(1 << 20))
@@ -355,6 +358,10 @@ class _Reader:
             parts[:] = [(cells.keys, cells.counts)]
         self._size = sum(len(parts[0][0]) for parts in self._parts.values())
         check_size(self._size, self._max_cells)
+
+
+def _caveats_in(schema: pa.Schema) -> list[str]:
+    return list(map(str, json.loads((schema.metadata or {}).get(CAVEATS_KEY.encode(), b"[]"))))
 
 
 def _reason_code(text: str) -> int:

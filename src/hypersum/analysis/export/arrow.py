@@ -1,6 +1,7 @@
-"""Cells as Arrow tables, with the same text as in CSV."""
+"""Cells as Arrow tables, with the same text as in CSV. Counts are int64, and hours are times in UTC."""
 
 from collections.abc import Sequence
+from datetime import datetime
 
 import numpy as np
 import pyarrow as pa
@@ -8,26 +9,35 @@ from numpy.typing import NDArray
 
 from hypersum.analysis.columns import Sized
 from hypersum.analysis.export import text
+from hypersum.analysis.export.counts import signed
 from hypersum.analysis.selection import Rollup
 from hypersum.matrix.cells import Words
+
+# A day stays text, since pandas finds no row of a column of dates equal to "2027-01-04".
+_KINDS = {"packets": pa.int64(), "bytes": pa.int64(), "hour": pa.timestamp("us", "UTC")}
 
 
 def schema(period: str | None, values: Sequence[str] = ("packets",)) -> pa.Schema:
     """`period` names a last column."""
-    kinds = {"src": pa.string(), "dst": pa.string()}
-    kinds |= {name: pa.string() if name == "service" else pa.uint64() for name in values}
-    kinds |= {period: pa.string()} if period else {}
-    return pa.schema(pa.field(name, kind, nullable=False) for name, kind in kinds.items())
+    names = "src", "dst", *values, *filter(None, [period])
+    return pa.schema(pa.field(name, _KINDS.get(name, pa.string()), nullable=False) for name in names)
 
 
 def table(rows: Sized, rollup: Rollup, period: str | None, schema: pa.Schema) -> pa.Table:
     """Take at most 20 million cells, since a column's text must stay under 2 GiB."""
     cells, sizes, services = rows
-    columns = [*map(strings, text.key_text(cells, rollup)), array(cells.counts)]
-    columns += [] if sizes is None else [array(sizes)]
+    columns = [*map(strings, text.key_text(cells, rollup)), array(signed(cells.counts))]
+    columns += [] if sizes is None else [array(signed(sizes))]
     columns += [] if services is None else [strings(text.services(services))]
-    columns += [strings(text.repeated(period, len(cells)))] if period else []
+    columns += [repeated(period, len(cells), schema.types[-1])] if period else []
     return pa.Table.from_arrays(columns, schema=schema)
+
+
+def repeated(value: str, rows: int, kind: pa.DataType) -> pa.Array:
+    """Return a column of text or of times, with one value in every row."""
+    if kind == pa.string():
+        return strings(text.repeated(value, rows))
+    return array(np.full(rows, int(datetime.fromisoformat(value).timestamp()) * 10**6)).view(kind)
 
 
 def array(numbers: NDArray[np.integer]) -> pa.Array:

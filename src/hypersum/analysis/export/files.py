@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.columns import Sized, names_of, sized
 from hypersum.analysis.export import provenance, text
+from hypersum.analysis.export.counts import signed
 from hypersum.analysis.export.grb import write_grb
 from hypersum.analysis.export.notes import noting
 from hypersum.analysis.export.output import is_stream, writing
@@ -23,7 +24,7 @@ from hypersum.analysis.export.provenance import REST_SUFFIX
 from hypersum.analysis.export.workers import batches, on_all_cores
 from hypersum.analysis.rows import column_of, row_of
 from hypersum.analysis.selection import Rollup
-from hypersum.analysis.times import hour_text
+from hypersum.analysis.times import period_text
 from hypersum.analysis.view import View, with_cells
 from hypersum.errors import HypersumError, InvariantError
 from hypersum.matrix.cells import Cells
@@ -44,10 +45,12 @@ def export(
     each: Literal["hour", "day"] | None = None,
     with_bytes: bool = False,
     by_service: bool = False,
+    on_empty: Callable[[], None] = lambda: None,
 ) -> Path | None:
     """Write to `out`, or to standard output. Return the file of the cells that didn't fit, if any.
 
-    A format with room for only one value has the bytes in place of the packets.
+    A format with room for only one value has the bytes in place of the packets. `on_empty` is called
+    once an export without cells has been written.
     """
     if by_service and each == "hour":
         raise HypersumError("services are kept for whole days: use --each day")
@@ -58,7 +61,10 @@ def export(
     if each and kind not in ("csv", "parquet"):
         raise HypersumError(f"{kind} has no column for the {each}: use csv or parquet, or a file for each")
     with noting(out, [] if kind == "parquet" else view.notes()):  # Parquet holds them itself.
-        return _write(view, kind, out, key, each, with_bytes, by_service)
+        rest, has_cells = _write(view, kind, out, key, each, with_bytes, by_service)
+    if not has_cells:
+        on_empty()
+    return rest
 
 
 def _write(
@@ -69,7 +75,9 @@ def _write(
     each: Literal["hour", "day"] | None,
     with_bytes: bool,
     by_service: bool,
-) -> Path | None:
+) -> tuple[Path | None, bool]:
+    """Return the file of the cells that didn't fit, and whether there was any cell."""
+    has_cells = False
     rollup, names = view.selection.rollup, names_of(with_bytes=with_bytes, by_service=by_service)
     if (service := None if by_service or kind == "d4m" else view.selection.service) is not None:
         names.append("service")
@@ -85,14 +93,17 @@ def _write(
     parts = zip(periods, with_cells([*periods.values()]), strict=True) if each else [((None, None), view)]
 
     def dated(key_words: int) -> Iterator[tuple[Sized, str | None]]:
+        nonlocal has_cells
+
         def batched(view: View) -> Iterator[Cells]:
             return batches(cells_of(view), key_words)
 
         for (day, hour), part in parts:
-            period = day if day is None or hour is None else hour_text(day, hour)
+            period = day and period_text(day, hour)
             for rows in sized(part, with_bytes=with_bytes, by_service=by_service, cells_of=batched):
                 if service is not None:
                     rows = rows._replace(services=np.full(len(rows.cells), service, np.uint64))
+                has_cells = True
                 yield rows, period
 
     if kind in ("mtx", "grb"):
@@ -114,10 +125,12 @@ def _write(
                 file.write(provenance.d4m_label(view.selection).encode())
             # D4M's ranges compare keys as text, so addresses need a fixed width.
             _write_text(dated(TEXT_WORDS), lambda batch: _lines(*batch, rollup, kind == "d4m"), file)
-    return None
+    return None, has_cells
 
 
-def _export_ipv4(view: View, chunks: Iterable[Cells], kind: str, out: Path | None) -> Path | None:
+def _export_ipv4(
+    view: View, chunks: Iterable[Cells], kind: str, out: Path | None
+) -> tuple[Path | None, bool]:
     ipv4 = view.where(filter=view.selection.filter.within(src=Addresses.parse(["0.0.0.0/0"]))).totals()
     other_packets = view.totals().packets - ipv4.packets
     rest_path = None if out is None or is_stream(out) else rest_of(out)
@@ -138,6 +151,7 @@ def _export_ipv4(view: View, chunks: Iterable[Cells], kind: str, out: Path | Non
         for cells in batches(chunks, GROUP_WORDS):
             if cells.section == Section.SRC4:
                 cell_count += len(cells)
+                signed(cells.counts)  # SciPy reads Matrix Market's integers as int64 too.
                 yield cells
             elif rest:
                 rest.write(lines := _lines(Sized(cells), None, view.selection.rollup, fixed_width=False).data)
@@ -158,7 +172,7 @@ def _export_ipv4(view: View, chunks: Iterable[Cells], kind: str, out: Path | Non
             if rest:  # Its digest is known only now, and the header keeps its length.
                 file.seek(0)
                 file.write(_mtx_header(ipv4.cells, notes(), unit))
-    return rest_path if other_packets else None
+    return rest_path if other_packets else None, bool(other_packets or ipv4.cells)
 
 
 def _mtx_header(cell_count: int, notes: list[str], unit: str) -> bytes:

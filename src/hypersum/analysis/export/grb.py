@@ -2,7 +2,8 @@
 
 The library's own serialiser needs the whole matrix in memory, 32 GB for a full day. Here the four
 arrays of its hypersparse form wait in temporary files until their lengths are known. The matrix is
-2^32 square, by row, in numeric address order, and UINT64, since GraphBLAS's UINT32 sums wrap silently.
+2^32 square, by row, in numeric address order, and INT64, since GraphBLAS's UINT32 sums and
+UINT64 differences wrap silently.
 """
 
 import shutil
@@ -16,6 +17,7 @@ from typing import IO, BinaryIO
 import numpy as np
 import zstandard
 
+from hypersum.analysis.export.counts import signed
 from hypersum.analysis.export.workers import on_all_cores
 from hypersum.analysis.rows import column_of, row_of
 from hypersum.matrix.cells import Cells
@@ -23,9 +25,9 @@ from hypersum.matrix.cells import Cells
 BLOCK_BYTES = 1 << 22
 
 _HEADER = struct.Struct("<Q 2i 11q 2f 2i 10i")
-_UINT64, _VERSION, _ZSTD = 9, 9_004_005, 3001
+_INT64, _VERSION, _ZSTD = 8, 9_004_005, 3001
 _HYPER_SWITCH, _BITMAP_SWITCH, _ANY_SPARSITY, _HYPERSPARSE_BY_ROW = 0.0625, 0.4, 15, 4
-_TYPE_NAME = b"\0GrB_UINT64\0"  # It follows the matrix's own.
+_TYPE_NAME = b"\0GrB_INT64\0"  # It follows the matrix's own.
 
 
 def write_grb(chunks: Iterable[Cells], out: BinaryIO, name: Callable[[], str]) -> None:
@@ -40,7 +42,7 @@ def write_grb(chunks: Iterable[Cells], out: BinaryIO, name: Callable[[], str]) -
             starts.write((first + cell_count).astype("<i8").data)
             rows.write(row[first].astype("<i8").data)
             columns.write(column_of(cells.keys)[:, 0].astype("<u8").data)
-            counts.write(cells.counts.astype("<u8").data)
+            counts.write(signed(cells.counts).astype("<i8").data)
             cell_count, last_row = cell_count + len(cells), int(row[-1])
         starts.write(cell_count.to_bytes(8, "little"))
 
@@ -54,7 +56,7 @@ def write_grb(chunks: Iterable[Cells], out: BinaryIO, name: Callable[[], str]) -
         out.write(
             _HEADER.pack(
                 _HEADER.size + ends.nbytes + packed.tell() + len(names),
-                *(_UINT64, _VERSION, 1 << 32, 1 << 32, row_count, row_count, cell_count, 8),
+                *(_INT64, _VERSION, 1 << 32, 1 << 32, row_count, row_count, cell_count, 8),
                 *lengths,
                 *(_HYPER_SWITCH, _BITMAP_SWITCH, _ANY_SPARSITY, _HYPERSPARSE_BY_ROW),
                 *(field for blocks in sizes for field in (len(blocks), _ZSTD)),

@@ -14,6 +14,7 @@ from hypersum.analysis.times import hours_text
 from hypersum.analysis.view import View
 
 MAX_LISTED_RANGES = 1000
+CAVEATS_KEY = "hypersum.caveats"  # In the metadata of Parquet and Arrow.
 REST_SUFFIX = ".rest.csv"
 GRB_MARK = "hypersum: index = numeric IPv4 address."
 MTX_MARK = "Index = numeric IPv4 address + 1."
@@ -45,7 +46,7 @@ def metadata(view: View, *, anonymized: bool) -> dict[str, str]:
         "hypersum.version": ",".join(str(manifest.version) for manifest in view.manifests.values()),
         "hypersum.selection": msgspec.json.encode(selection).decode(),
         "hypersum.anonymized": "true" if anonymized else "false",
-        "hypersum.caveats": msgspec.json.encode(view.caveats()).decode(),
+        CAVEATS_KEY: msgspec.json.encode(view.caveats()).decode(),
         **({"hypersum.gaps": msgspec.json.encode(gaps).decode()} if gaps else {}),
     }
 

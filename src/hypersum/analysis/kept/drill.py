@@ -206,7 +206,8 @@ def _field(name: Field, rows: Words, group: Group, taps: Sequence[str]) -> list[
         return [taps[number] for number in (rows[:, 6] >> TAP_SHIFT).tolist()]
     if name in ("hour", "minute"):
         minutes = (rows[:, 6] % (1 << TAP_SHIFT)).astype("M8[m]")
-        return list(np.datetime_as_string(minutes, "h" if name == "hour" else "m").tolist())
+        starts = minutes.astype("M8[h]") if name == "hour" else minutes
+        return list(np.datetime_as_string(starts, "s", "UTC").tolist())
     found = np.empty(len(rows), object)
     for section in map(Section, np.unique(rows[:, 1]).tolist()):
         keys = rows[own := rows[:, 1] == int(section), 2 : 2 + section.words]

@@ -3,7 +3,7 @@
 With one end grouped, the other is read as the rows. Each scan then has its sums whole, as with a roll-up.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import chain
 from typing import Literal, TypeVar
@@ -39,7 +39,7 @@ from hypersum.matrix.summary import merge
 
 R = TypeVar("R")
 
-OTHER = "other"  # The group of the addresses that a file doesn't name.
+OTHER = "other"  # The group of the addresses that a file doesn't name. See `_apart`.
 _BATCH = 1 << 14
 
 
@@ -48,11 +48,12 @@ class Groups:
 
     def __init__(self, file: str) -> None:
         prefixes, embeddings = named_prefixes(file)
-        self.names = [*sorted({name for *_, name in prefixes} - {OTHER}), OTHER]
+        self.given = {name for *_, name in prefixes}
+        self.names = [*sorted(self.given), other := _apart(OTHER, self.given)]
         numbers, self.tables = {name: number for number, name in enumerate(self.names)}, {}
         for width in V4, V6:
             runs = _runs(
-                width, ((first, bits, name) for size, first, bits, name in prefixes if size == width)
+                width, ((first, bits, name) for size, first, bits, name in prefixes if size == width), other
             )
             starts = words_of(b"".join(start.to_bytes(width) for start in runs), width)
             self.tables[width] = GroupTable.of(
@@ -62,11 +63,18 @@ class Groups:
             self.tables[V6] = replace(self.tables[V6], embeddings=embeddings, ipv4_data=self.tables[V4].data)
 
 
-def _runs(width: int, prefixes: Iterator[tuple[int, int, str]]) -> dict[int, str]:
+def _apart(ours: str, given: Container[str]) -> str:
+    """Return one of our own names, in as many parentheses as set it apart from the names in a user's file."""
+    while ours in given:
+        ours = f"({ours})"
+    return ours
+
+
+def _runs(width: int, prefixes: Iterator[tuple[int, int, str]], other: str) -> dict[int, str]:
     """Return where each run of addresses begins, in order, and its name. Sorted prefixes nest or follow."""
     size = 1 << 8 * width
-    runs, around = {0: OTHER}, [(size + 1, OTHER)]  # The ends of the prefixes that hold the present address.
-    for first, bits, name in chain(prefixes, [(size, 0, OTHER)]):
+    runs, around = {0: other}, [(size + 1, other)]  # The ends of the prefixes that hold the present address.
+    for first, bits, name in chain(prefixes, [(size, 0, other)]):
         while around[-1][0] <= first:
             end, _ = around.pop()
             runs[end] = around[-1][1]
@@ -195,7 +203,11 @@ class Grouped:
 
     def _texts(self, cells: Cells) -> tuple[list[str], list[str]]:
         if cells.section is Section.UNADDRESSED:
-            sources, reasons = map(text.to_list, text.key_text(cells, self.view.selection.rollup))
+            ours = map(text.to_list, text.key_text(cells, self.view.selection.rollup))
+            sources, reasons = (
+                [_apart(name, groups.given if groups else ()) for name in names]
+                for names, groups in zip(ours, self.ends, strict=True)
+            )
             return sources, reasons
         src, dst = (column_of, row_of) if cells.section.by_destination else (row_of, column_of)
         return self._names(False, src(cells.keys)), self._names(True, dst(cells.keys))

@@ -40,13 +40,13 @@ class Traffic(Struct, frozen=True):
 class Host(Struct, frozen=True):
     address: str
     total: Traffic
-    hours: list[Traffic]  # Or days, whose `hour` is None.
+    hours: Records[Traffic]  # Or days, whose `hour` is None.
     top_destinations: list[Ranked]
     top_sources: list[Ranked]
 
     def to_pandas(self) -> Any:
         """Return a row for each hour or day."""
-        return Records(self.hours, Traffic).to_pandas()
+        return self.hours.to_pandas()
 
 
 def host(view: View, address: str, n: int = 10, each: Each = "hour") -> Host:
@@ -95,11 +95,12 @@ def _profile(view: View, first: bytes, last: bytes, n: int, each: Each) -> Host:
     total, *hours = (
         Traffic(*period, *values) for period, *values in zip([(None, None), *periods], *columns, strict=True)
     )
+    caveats = view.caveats()
     ranked = (
-        Records((Ranked(peer.text(key[width:]), value) for key, value in side.top), Ranked)
+        Records((Ranked(peer.text(key[width:]), value) for key, value in side.top), Ranked, caveats)
         for side, peer in ((sent, chosen.rollup.dst), (received, chosen.rollup.src))
     )
-    return Host(range_text(first, last), total, hours, *ranked)
+    return Host(range_text(first, last), total, Records(hours, Traffic, caveats), *ranked)
 
 
 def _read_side(source: Source, pages: Pages, earlier: Pages, recipe: Recipe, n: int) -> _Side:

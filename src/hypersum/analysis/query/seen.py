@@ -27,7 +27,7 @@ from hypersum.analysis.rows import Indexes, Rows, column_of, row_of, run_starts
 from hypersum.analysis.scan import Recipe
 from hypersum.analysis.selection import Filter, Rollup
 from hypersum.analysis.threads import each
-from hypersum.analysis.times import hour_text
+from hypersum.analysis.times import period_text
 from hypersum.analysis.view import View, pages_of
 from hypersum.forks import cached
 from hypersum.matrix.keys import addressed_sections
@@ -167,7 +167,7 @@ class Search:
 
     @cached
     def hour_names(self) -> list[str]:
-        return [hour_text(day, hour) for day in self._view.selection.days for hour in HOURS]
+        return [period_text(day, hour) for day in self._view.selection.days for hour in HOURS]
 
     def sightings(self, unseen: bool) -> Iterator[list[Sighting]]:
         names = [*self.hour_names, None]  # The last is for -1.
