@@ -24,7 +24,7 @@ With offloading on, 13,950 segments counted as 319 packets. And now that two wri
 Without the filter, the zone or the random word, a test fails. Under faketime, with the clock set back in a run and between two, all 14 packets remained.
 Once by hand, the watcher ran as the unprivileged user and removed the sent files, and the manual's line for dumpcap refused a second start.
 
-The study's scripts of the old recipes carry those recipes in them, so they still show their faults. These tests take their place.
+The two scripts that showed the problem have the old recipes written into them. With only that line replaced by `tap record`, the made-up zone keeps 160 of 160 packets, and 1 MB of traffic leaves 0.1 MB after 60 s.
 
 **Not checked:** the units under a running systemd, an enforcing AppArmor or SELinux, and offloading on a real card.
 Two containers with a `/run` each don't share the locks. Nor can a lock tell that two interfaces, such as a bond and its member, carry the same frames.
