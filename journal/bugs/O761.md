@@ -4,5 +4,10 @@
 - **How it showed:** A site of one node took a backup, acknowledged a file, and was stopped within half a second. Its catalog and every blob of its journal were then deleted, but not its `disk.json`. `cluster restore` from the backup succeeded without that file, and marked no day as possibly incomplete. With a later stop it marks them all. The loss is beyond what the cluster tolerates, so only the caveat is missing.
 - **Promise:** A restore is refused if a part of the journal is missing (docs/recovery.md).
 - **Cause:** `falls_short` in `control/restore/absent_nodes.py` goes by how far each label says that the journal reached. A node learns that only from a heartbeat (`DiskMemory.note`). Before an acknowledgement its label gains the commit, but commits that change nothing are never journalled, so that number proves no gap.
-- **Suggested fix:** Have the answer to an admission say how far the journal reaches, and save that with the commit. It hasn't been tried.
-- **Test:** `test_a_last_batch_that_is_lost_from_every_disk_is_missed` in `tests/simulation/test_journal_gaps.py`. One case is expected to fail.
+- **Fix:** The answer to an admission says how far the journal reaches, and the node saves that in its label before it acknowledges. At an enrolled site it is part of the signed proof. Two more ways to the same miss went with it. A label that couldn't be written was passed over, and now withholds the acknowledgement. And a new term's first heartbeat could shorten a label's reach, which now only a restore does.
+- **Cost:** The label was already written before each acknowledgement, and uploads that wait for one write share the next. A further write is needed only if a heartbeat brought the very commit first. COST
+- **Test:** `test_a_last_batch_that_is_lost_from_every_disk_is_missed` in `tests/simulation/test_journal_gaps.py`, and `tests/cluster/test_disk_memory.py`.
+
+## Changed tests
+
+`test_an_old_catalogs_checkpoint_leaves_no_gap_in_a_history_that_only_later_nodes_know` failed in its case `drained` once this fix had shifted its schedule. It fails in the same way without the fix, at seed 5 of 1 to 8. It assumes that each blob of the lost history has a copy on a node that isn't rolled back, but the checkpoint that the joins ask for is written while three old nodes are up, and may lie on those alone. All three copies are then lost, and the restore is rightly refused. The test now puts a copy of that checkpoint on a new node, and asserts what it did. It still fails if a join asks for no checkpoint.

@@ -96,10 +96,7 @@ def test_a_term_whose_batches_are_all_lost_is_missed_though_an_old_catalog_has_p
     simulate(scenario(), 0)
 
 
-UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="O761: only heartbeats tell of it")
-
-
-@pytest.mark.parametrize("lasts_s", [pytest.param(0, marks=UNTOLD), 2])
+@pytest.mark.parametrize("lasts_s", [0, 2])
 def test_a_last_batch_that_is_lost_from_every_disk_is_missed(lasts_s):
     async def scenario():
         cluster = await started()
@@ -198,7 +195,7 @@ def test_an_old_catalogs_checkpoint_leaves_no_gap_in_a_history_that_only_later_n
             await stop(cluster, [member], 5)
         await publish(cluster, FILES[:1], DAY)
         await asyncio.sleep(6)
-        go_back = image_of(cluster, *old)
+        go_back, before = image_of(cluster, *old), journal(cluster)
         await stop(cluster, old[3:], 10)  # Three must be up to record the joins.
         cluster.members = old + new
         never_due = patch("hypersum.store.journal.LAZY_S", 10**6)
@@ -210,6 +207,10 @@ def test_an_old_catalogs_checkpoint_leaves_no_gap_in_a_history_that_only_later_n
             await stop(cluster, old[1:3], 10)  # So each later blob has a copy on a new node.
             await cluster.send(FILES[1])
             await stop(cluster, [old[0], *new], 5)
+        # A checkpoint from before that may be on three old nodes alone. It would then be lost outright.
+        for member in old:
+            later = {blob: data for blob, data in cluster.disks[member].blobs.items() if blob not in before}
+            cluster.disks[new[0]].blobs |= {blob: later[blob] for blob in later if ".checkpoint" in blob}
         go_back()
         await start(cluster, old)
         with patch("hypersum.store.journal.MAX_BATCHES", 3):

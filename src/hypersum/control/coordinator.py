@@ -58,6 +58,7 @@ from hypersum.protocol.messages import (
     WantRoom,
 )
 from hypersum.protocol.uploads import Lease
+from hypersum.protocol.witness import Witness
 from hypersum.store.blob_names import epoch_of
 from hypersum.store.commits import Commits
 from hypersum.store.index import DayIndex
@@ -400,7 +401,11 @@ class Coordinator:
             self.rounds.wake.set()
         if verdict.ack or verdict.searches:  # A search may end in that refusal too.
             await self.journal.secure(patiently=True)
-        return Admitted(verdict, self.term.witness, proof=self.term.follower.signing.proof(self.term.witness))
+        witness, reach = self.term.witness, self.journal.written
+        written = Witness(self.state.lineage.term_of(reach, witness.term_id), reach)
+        return Admitted(
+            verdict, witness, proof=self.term.follower.signing.proof(witness, written), written=written
+        )
 
     async def _sign_off(self, call: api.SignOff) -> None:
         reports = (report for node, report in self.state.reports.items() if node not in self.state.down)

@@ -10,11 +10,16 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from hypersum.errors import Unavailable
 from hypersum.node.label import Disk, copy_refusal, read_label, write_label
 from hypersum.node.signing import proof_in
 from hypersum.protocol.messages import Echo, Heartbeat
 from hypersum.protocol.view import Grant, Tokens, View, revocations_in
-from hypersum.protocol.witness import Lineage, Proof, Witness, witness_of
+from hypersum.protocol.witness import NO_COMMIT, Lineage, Proof, Witness, witness_of
+
+
+def _is_behind(saved: Disk, wanted: Disk) -> bool:
+    return saved.witness.commit < wanted.witness.commit or saved.journalled < wanted.journalled
 
 
 class DiskMemory:
@@ -27,7 +32,7 @@ class DiskMemory:
             raise copy_refusal(folder, node)
         self.journal_blobs: Callable[[], Iterable[str]] = list  # Those on its disk.
         self.start_of: Callable[[str], bytes] = lambda _: b""  # Of one of those, as far as its proof.
-        self._saved, self._has_saved = self.disk, False
+        self._saved: Disk | None = None  # By this run.
         self._saving, self._save_now = asyncio.Lock(), asyncio.Event()
         self._noted: View | None = None  # The last one of a trusted catalog, which the label is taken from.
         self._checked_term = ""  # The last that its journal blobs were compared with.
@@ -44,8 +49,7 @@ class DiskMemory:
         if term_id not in (self.disk.witness.term_id, self._checked_term):
             self._recall_journal(lineage, term_id)
             self._checked_term = term_id
-        disk = self.disk
-        return lineage.lacks(disk.witness, Witness(disk.journalled_in, disk.journalled), term_id)
+        return lineage.lacks(self.disk.witness, self.disk.written, term_id)
 
     def testimony(self, disk: Disk, echo: Echo) -> Echo:
         """Return an echo with all that the `disk` knew when it was found to be ahead."""
@@ -98,28 +102,48 @@ class DiskMemory:
         witness, seen = heartbeat.witness, self.disk.witness
         self.disk = replace(self.disk, down=down)
         if witness.term_id != seen.term_id or witness.commit > seen.commit:
-            term_id = view.lineage.term_of(written := heartbeat.journalled, witness.term_id)
-            self.disk = replace(
-                self.disk, witness=witness, proof=heartbeat.proof, journalled=written, journalled_in=term_id
-            )
+            self.disk = replace(self.disk, witness=witness, proof=heartbeat.proof)
+            # A new term may begin by writing the last batch again, which its predecessor had acknowledged.
+            known, written = self.disk.written, heartbeat.journalled
+            if written >= known.commit or not view.lineage.follows(known, witness.term_id):
+                self._note_written(Witness(view.lineage.term_of(written, witness.term_id), written))
             self._save_now.set()  # Or after a crash, a restore would take this disk for an old one.
 
-    async def remember(self, witness: Witness, proof: Proof | None = None) -> None:
-        """Make a commit that is about to be acknowledged part of this disk's memory."""
-        if witness.commit > self.disk.witness.commit and self._believes(witness, proof):
-            self.disk = replace(self.disk, witness=witness, proof=proof)
-        await self.save()
+    async def remember(
+        self, witness: Witness, proof: Proof | None = None, written: Witness = NO_COMMIT
+    ) -> None:
+        """Save a commit that is about to be acknowledged, and how far the journal reaches with it.
+
+        A label that can't be written withholds the acknowledgement, or a restore might miss it unawares.
+        """
+        written, seen = proof.written if proof else written, self.disk.witness
+        is_later, is_longer = witness.commit > seen.commit, written.commit > self.disk.journalled
+        if (is_later or is_longer) and self._believes(witness, proof):
+            if is_later or witness == seen:
+                self.disk = replace(self.disk, witness=witness, proof=proof)
+            if is_longer:
+                self._note_written(written)
+        try:
+            await self._write()
+        except OSError as error:
+            raise Unavailable(f"node {self._node} can't write its disk's label: {error}") from error
+
+    def _note_written(self, written: Witness) -> None:
+        self.disk = replace(self.disk, journalled=written.commit, journalled_in=written.term_id)
 
     async def save(self) -> None:
-        wanted = self.disk.witness.commit
+        """Save what the label lacks, if the disk takes it. A full one costs one witness of many."""
+        with suppress(OSError):
+            await self._write()
+
+    async def _write(self) -> None:
+        """Those that wait for one write share the next."""
+        wanted = self.disk
         async with self._saving:
-            is_behind = self._saved.witness.commit < wanted or self._saved.of_halts != self.disk.of_halts
-            if is_behind or not self._has_saved:
-                disk = self.disk
-                # A full disk costs one witness of many, and mustn't cost an acknowledgement.
-                with suppress(OSError):
-                    await asyncio.to_thread(write_label, self._folder, disk)
-                self._saved, self._has_saved = disk, True
+            saved, disk = self._saved, self.disk
+            if not saved or _is_behind(saved, wanted) or saved.of_halts != disk.of_halts:
+                await asyncio.to_thread(write_label, self._folder, disk)
+                self._saved = disk
 
     async def keep_saving(self) -> None:
         while True:

@@ -28,7 +28,7 @@ from hypersum.protocol.placement import Layout
 from hypersum.protocol.tls_names import key_host
 from hypersum.protocol.tokens import token_digest
 from hypersum.protocol.view import Grant, View, revocations_in
-from hypersum.protocol.witness import Proof, Witness
+from hypersum.protocol.witness import NO_COMMIT, Proof, Witness
 from hypersum.store.gaps import Gaps
 from hypersum.work.site import all_of
 
@@ -295,9 +295,11 @@ class Follower:
             self._served = self._fetched, call.known, self._fetched.since(call.known).encode()
         return self._served[2]
 
-    async def remember(self, witness: Witness, proof: Proof | None = None) -> None:
+    async def remember(
+        self, witness: Witness, proof: Proof | None = None, written: Witness = NO_COMMIT
+    ) -> None:
         """In a node of several processes, this goes to the one that writes the label."""
-        await self.memory.remember(witness, proof)
+        await self.memory.remember(witness, proof, written)
 
     async def run(self) -> None:
         await self.memory.save()  # The label is on the disk before anyone is told of it.

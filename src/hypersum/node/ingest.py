@@ -176,7 +176,7 @@ class Ingest:
             if not (admitted := await self.funnel.ask(call, COMMIT_PATIENCE_S)).restarted:
                 break
             await holders.confirm(admitted.restarted)
-        await self.follower.remember(admitted.witness, admitted.proof)
+        await self.follower.remember(admitted.witness, admitted.proof, admitted.written)
         steps.note()
         equals = admitted.verdict.equals
         if staying := {one.upload: True for one in equals if await holders.are_no_safer_than(one)}:

@@ -39,6 +39,10 @@ class Disk(Struct, frozen=True):
     proof: Proof | None = None  # Of `witness`, at an enrolled site.
     format: int = DISK_FORMAT
 
+    @property
+    def written(self) -> Witness:
+        return Witness(self.journalled_in, self.journalled)
+
     def label(self, node: str) -> str:
         """Copies of one disk that run under different ids are different nodes."""
         return f"{self.incarnation}-{xxh32_hexdigest(node.encode(errors='replace'))}"

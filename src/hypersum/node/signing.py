@@ -100,9 +100,9 @@ class Signing:
         beat = replace(beat, proof=self.proof(beat.witness) if beat.trusted else None)
         return self.signed(replace(beat, view_digest=self._of_view[0], tokens_signature=self._of_view[1]), "")
 
-    def proof(self, witness: Witness) -> Proof | None:
+    def proof(self, witness: Witness, written: Witness | None = None) -> Proof | None:
         is_needed = self._of_view or self.journal_authority
-        return self._signed_proof(Proof(witness, self._written)) if is_needed else None
+        return self._signed_proof(Proof(witness, written or self._written)) if is_needed else None
 
     def _sign_proof(self, proof: Proof) -> Proof:
         return replace(proof, signature=self._signatures.sign(_text(proof)))

@@ -18,7 +18,7 @@ from hypersum.plan.task import Order, Result
 from hypersum.protocol.api import Call, Member, NodeReport, Signed
 from hypersum.protocol.uploads import Lease, OpenUpload
 from hypersum.protocol.view import Tokens
-from hypersum.protocol.witness import Proof, Witness
+from hypersum.protocol.witness import NO_COMMIT, Proof, Witness
 
 PROTOCOL = 7
 
@@ -249,7 +249,8 @@ class Admitted(Struct, frozen=True):
     verdict: Verdict
     witness: Witness
     restarted: Boots = frozenset()  # Holders that run under another boot. If any does, nothing was decided.
-    proof: Proof | None = None  # Of `witness`, at an enrolled site.
+    proof: Proof | None = None  # Of `witness` and `written`, at an enrolled site.
+    written: Witness = NO_COMMIT  # How far the journal reaches, which a restore must too.
 
 
 class Admit(Call[Admitted], frozen=True):

@@ -13,6 +13,9 @@ class Witness(Struct, frozen=True, array_like=True):
     commit: int
 
 
+NO_COMMIT = Witness("", 0)
+
+
 class Proof(Struct, frozen=True):
     """A coordinator's word that it has made a commit, and how far the journal then reached."""
 

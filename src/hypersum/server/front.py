@@ -71,7 +71,7 @@ class Front(Node):
         self.probes.pids += [child.pid for child in self._children]
         self.handlers.update(dict.fromkeys(JOBS, self._give))
         self.handlers[Condemn] = self._on_condemn
-        self.handlers[Remember] = lambda call: self.follower.remember(call.witness, call.proof)
+        self.handlers[Remember] = lambda call: self.follower.remember(call.witness, call.proof, call.written)
 
     async def _on_condemn(self, call: Condemn) -> None:
         self.blobs.condemned |= call.blobs

@@ -26,7 +26,7 @@ from hypersum.node.transport import PROTOCOL_HEADER, Peers
 from hypersum.protocol import api, messages
 from hypersum.protocol.uploads import STEPS_HEADER
 from hypersum.protocol.view import View
-from hypersum.protocol.witness import Proof, Witness
+from hypersum.protocol.witness import NO_COMMIT, Proof, Witness
 from hypersum.server.node import BACKLOG, ROUTINE_S, Node
 from hypersum.server.rights import CALLER_HEADER, certificate_of
 from hypersum.store.blobs import Blobs
@@ -44,6 +44,7 @@ PASSED_HEADERS = "Authorization", PROTOCOL_HEADER, api.DISK_HEADER, STEPS_HEADER
 class Remember(api.Call[None], frozen=True):
     witness: Witness
     proof: Proof | None
+    written: Witness
 
 
 class Condemn(api.Call[None], frozen=True):
@@ -170,8 +171,11 @@ class LinkedFollower(Follower):
         await asyncio.wait([tasks[child] for child in awake(self.children)], timeout=FOLLOW_S)
         return replace(echo, report=self._report())
 
-    async def remember(self, witness: Witness, proof: Proof | None = None) -> None:
-        await (self.front.ask(Remember(witness, proof)) if self.front else super().remember(witness, proof))
+    async def remember(
+        self, witness: Witness, proof: Proof | None = None, written: Witness = NO_COMMIT
+    ) -> None:
+        told = witness, proof, written
+        await (self.front.ask(Remember(*told)) if self.front else super().remember(*told))
 
 
 class SharedBlobs(Blobs):
