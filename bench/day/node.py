@@ -17,6 +17,7 @@ from pathlib import Path
 
 from bench.day.job import Machine
 from bench.day.reports import Used
+from hypersum.node.label import declare_new
 
 SLOW_FACTOR = 10
 SAMPLE_S = 0.1
@@ -62,6 +63,7 @@ class OwnNode:
         self.kill()
         for folder in self._machine.data, self._machine.notes:
             shutil.rmtree(folder, ignore_errors=True)
+        declare_new(self._machine.data)
 
     @contextmanager
     def failed(self, how: str) -> Iterator[None]:

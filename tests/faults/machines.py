@@ -17,6 +17,7 @@ import tomllib
 from collections import Counter
 from pathlib import Path
 
+from hypersum.node.label import NEW_DISK_FILE, declare_new
 from tests.faults.wire import HYPERSUM
 
 DISK_BYTES = 16 << 30
@@ -151,6 +152,7 @@ class Machine:
     def wipe(self):
         self.wipes += 1
         run("find", self.disk, "-mindepth", "1", "-delete")
+        declare_new(self.disk)  # As its operator would.
         self.wipes += 1
 
     def save_disk(self):
@@ -164,6 +166,7 @@ class Machine:
 
     def restore_disk(self):
         self.wipe()
+        (self.disk / NEW_DISK_FILE).unlink()  # An old disk needs no word.
         run("cp", "-a", f"{self.old_disk}/.", self.disk)
 
     def resize(self, size):

@@ -127,9 +127,7 @@ def test_no_backup_replaces_one_that_has_more(start_cluster, tmp_path):
         good = path.read_bytes()
         with pytest.raises(HypersumError, match="is kept"):
             backups.write(path, earlier, authority)
-    local.down(cluster.directory)
-    shutil.rmtree(cluster.nodes[0].dir)
-    lose_catalog(cluster)  # Every disk is new, so it starts afresh.
+    lose_catalog(cluster, cluster.nodes[0])  # Every disk is new, so it starts afresh.
     assert "is kept" in run("cluster", "backup", path, "--store", cluster.client_file, code=1).err
     assert path.read_bytes() == good
 

@@ -5,6 +5,7 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -12,6 +13,7 @@ from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import spawn
 from hypersum.errors import Denied, Unavailable
+from hypersum.node.label import declare_new
 from hypersum.protocol import api, tls
 from hypersum.protocol.placement import Layout
 from tests.client.commands import run, wait_for
@@ -62,6 +64,7 @@ def test_after_a_drain_any_two_more_nodes_can_be_lost(start_cluster, nodes):
         end(*lost)
         for node in lost:
             shutil.rmtree(node.dir)
+            declare_new(Path(node.dir))
         published.check(client)
         local.up(cluster.directory)
         client.rebuild(waiting.day)

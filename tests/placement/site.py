@@ -18,6 +18,7 @@ from hypersum.client import health
 from hypersum.control.state.capacities import Capacities
 from hypersum.control.state.fullness import LIKE_SIZE
 from hypersum.errors import Unavailable
+from hypersum.node.label import declare_new
 from hypersum.protocol import api
 from hypersum.protocol.config import ClusterConfig, Control, Settings
 from hypersum.protocol.messages import FoundCatalog, ReserveFrom
@@ -128,7 +129,7 @@ class Site:
         name = str(len(self.machines))
         details = {"id": name, "address": f"n{name}:1"} | details
         self.machines.append(machine := Machine(zone=zone, folder=self.folder / name, **details))
-        shutil.copytree(copy_of.folder, machine.folder) if copy_of else machine.folder.mkdir()
+        shutil.copytree(copy_of.folder, machine.folder) if copy_of else declare_new(machine.folder)
         self._by_folder[machine.folder] = machine
         return machine
 

@@ -10,6 +10,7 @@ import shutil
 
 import pytest
 
+from hypersum.node.label import declare_new
 from hypersum.protocol import api
 from tests.placement.disks import at_risk, promised, until, until_exact
 from tests.placement.site import STRIPED, capture, day_after, run
@@ -45,7 +46,7 @@ async def leave_and_return(site, zones, share, absence):
         await asyncio.sleep(45)
         if absence == "disk":
             shutil.rmtree(away[0].folder)
-            away[0].folder.mkdir()
+            declare_new(away[0].folder)
         for machine in away:
             await site.start(machine)
             await asyncio.sleep(random.choice([0, 8]))

@@ -17,6 +17,7 @@ from pathlib import Path
 
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
+from hypersum.node.label import declare_new
 from hypersum.protocol import api
 from hypersum.store.sqlite import read_file
 from tests.client.commands import COMMAND, Traffic, run, wait_for, write
@@ -72,6 +73,8 @@ def halt(state):
 
 def write_archive(out):
     make_blank_cluster(DIRECTORY, NODES)
+    for node in local.read_nodes(DIRECTORY):
+        declare_new(Path(node.dir))
     local.up(DIRECTORY)
     run("tap", "add", "east", *STORE)
     run("token", "create", "leaver", "--role", "read", *STORE)

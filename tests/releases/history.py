@@ -11,6 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
+from hypersum.node.label import declare_new
 from hypersum.periods import start_s
 from tests.capture import forms
 from tests.client.commands import Traffic, run, write
@@ -50,6 +51,8 @@ def start_old_cluster(nodes):
     local.down(directory)
     setup.save(directory, replace(config, name=NAME, admin_token=ADMIN_TOKEN), ADMIN_TOKEN)
     shutil.rmtree(directory / "nodes")
+    for node in local.read_nodes(directory):
+        declare_new(Path(node.dir))
     for path in directory.glob("catalog.sqlite*"):
         path.unlink()
     try:

@@ -16,6 +16,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from hypersum.node.label import declare_new
 from tests.capture import forms, wire
 from tests.capture.forms import MACS, NOON
 from tests.releases.archives import write_from_new_folder
@@ -67,6 +68,8 @@ def write_archive(out):
         directory, replace(config, **names, settings=replace(config.settings, **for_ever)), "not-a-secret"
     )
     shutil.rmtree(directory / "nodes")
+    for node in local.read_nodes(directory):
+        declare_new(Path(node.dir))
     for path in directory.glob("catalog.sqlite*"):
         path.unlink()
     acks = {}

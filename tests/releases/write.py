@@ -27,6 +27,7 @@ from hypersum.build import build
 from hypersum.control.state.machine import shape_of
 from hypersum.control.state.tables import MEMBERS
 from hypersum.deploy import local
+from hypersum.node.label import declare_new
 from hypersum.plan import records
 from hypersum.protocol import api
 from hypersum.store.catalog import HEAD
@@ -78,6 +79,7 @@ def write_captures():
 
 def write_cluster(directory):
     make_blank_cluster(directory)
+    declare_new(directory / "nodes/0")
     store = "--store", local.up(directory).client_file
     try:
         run("tap", "add", "north", "south", *store)

@@ -8,9 +8,24 @@ from types import SimpleNamespace
 import xxhash
 
 from hypersum.errors import NotFound
+from hypersum.node.label import NEW_DISK_FILE
 from hypersum.store.blob_names import PARTIAL, folder_of
 from hypersum.store.blobs import Blobs
 from hypersum.store.payload import TRAILER_BYTES, trailer
+
+
+class _Word:
+    """The file that declares a disk new."""
+
+    is_given = True
+
+    def stat(self, follow_symlinks):
+        if not self.is_given:
+            raise FileNotFoundError
+        return self
+
+    def unlink(self, missing_ok):
+        self.is_given = False
 
 
 class Disk:
@@ -19,6 +34,7 @@ class Disk:
     def __init__(self, node, judge):
         self.node, self.judge = node, judge
         self.blobs, self.unsynced, self.label = {}, set(), None
+        self.word = _Word()  # Whoever puts in a disk, or empties one, gives the operator's word.
         judge.copies.disks[node] = self
 
     def has_sound(self, name):
@@ -38,7 +54,7 @@ class Disk:
 
     def empty(self):
         self.swap({})
-        self.label = None
+        self.label, self.word = None, _Word()
 
     def rot(self):
         self.judge.copies.taken(self.node, list(filter(self.has_sound, self.blobs)))
@@ -49,7 +65,7 @@ class Disk:
         self.swap({name: blob for name, blob in self.blobs.items() if name not in self.unsynced})
 
     def __truediv__(self, name):
-        return self
+        return self.word if name == NEW_DISK_FILE else self
 
     with_name = __truediv__
 

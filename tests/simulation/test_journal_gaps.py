@@ -287,8 +287,7 @@ def test_a_restore_misses_nothing_that_was_acknowledged_with_a_newcomer(returns,
         files = 1 + await is_acknowledged(cluster, FILES[1])
         await stop(cluster, control[:2] + added, 5)
         go_back()
-        (wiped := cluster.disks[added[0]]).swap({})
-        wiped.label = None
+        cluster.disks[added[0]].empty()
         await start(cluster, control + added * returns, 30)
         await start(cluster, workers)
         await is_whole_or_marked(cluster, files)

@@ -196,6 +196,20 @@ def grow(
     note("Then restart the other nodes one at a time, with `cluster wait` after each.")
 
 
+def new_disk(
+    folders: Annotated[list[Path], typer.Argument(metavar="FOLDER...", help="As in each node's --dir.")],
+) -> None:
+    """Let empty folders on this machine take the place of disks that are lost or replaced. It holds once."""
+    from hypersum.node.label import declare_new, has_served
+
+    # So a script that gave this word at every start would fail at the first ordinary one.
+    if used := next(filter(has_served, folders), None):
+        raise HypersumError(f"{used} is a disk that has served, and needs no such word: just start its node")
+    for folder in folders:
+        declare_new(folder)
+        note(f"{folder}: declared a new disk. Its node may be waiting already, or be started now.")
+
+
 def _hosts(options: list[str]) -> list[str]:
     return [host.strip() for hosts in options for host in hosts.split(",")]
 
@@ -322,6 +336,6 @@ def restore(
 
 def register(app: typer.Typer) -> None:
     group = typer.Typer(no_args_is_help=True, help="Start, stop, set up and recover a cluster.")
-    for command in (up, down, init, enroll, revoke, found, grow, wait, drain, backup, restore):
+    for command in (up, down, init, enroll, revoke, found, grow, new_disk, wait, drain, backup, restore):
         group.command()(command)
     app.add_typer(group, name="cluster")

@@ -114,6 +114,8 @@ def _print_nodes(cluster: "ClusterStatus") -> None:
         state: str = "down" if member.id in down and member.state == "in" else member.state
         if member.drained:
             state = "drained"
+        elif member.id in cluster.empty_disks:
+            state = "empty disk"
         elif state == "in" and report:
             state = "waiting for etcd" if report.etcd_waiting else "full" if report.full else state
         if len(members) <= NODES_SHOWN or state != "in":

@@ -37,7 +37,16 @@ KINDS = (  # Those of `judge`, each of which has a metric.
         "unchecked",
     ),
     *("unexplained", "missing-copies", "shared-machine", "lost-node", "catalog", "failing-disk", "hung-disk"),
-    *("mute-node", "bad-link", "stalled-process", "damage", "filling-disk", "full-disk", "unfit-file"),
+    *(
+        "empty-disk",
+        "mute-node",
+        "bad-link",
+        "stalled-process",
+        "damage",
+        "filling-disk",
+        "full-disk",
+        "unfit-file",
+    ),
     *("slow-node", "wrong-clock", "settings", "certificate", "lagging-tap", "silent-tap"),
 )
 
@@ -253,10 +262,17 @@ def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
     # Only a drain that has ended shows that a node's copies are elsewhere. Those of one that is "out" or
     # draining are counted by the audits, which say if any is lost.
     lost = [m for m in status.roster.members if m.id in status.roster.down and not m.drained]
-    if lost:
+    if lost or status.empty_disks:
         by_machine = len(Layout(status.roster.members).machines) >= COPIES
         gone = {m.machine if by_machine else m.id for m in lost if m.state == "in"}
         level = Severity.CRITICAL if len(gone) >= status.copies else Severity.WARNING
+        if status.empty_disks:
+            message = (
+                f"the folder of {_some(status.empty_disks)} is empty, so it waits and counts as down: "
+                "mount its disk, or if that is lost or replaced, "
+                "run `hypersum cluster new-disk FOLDER` on its machine"
+            )
+            yield Reason(level, "empty-disk", message)
         if hung := [m.id for m in lost if m.id in status.reports and status.reports[m.id].hung]:
             message = f"the disk of {_some(hung)} hangs, so it counts as down: check it, and restart the node"
             yield Reason(level, "hung-disk", message)
@@ -269,7 +285,7 @@ def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
                 "as down: run `cluster restore --trust-unsigned` if you trust it, or else `cluster revoke`"
             )
             yield Reason(Severity.CRITICAL, "unproven-loss", message)
-        if silent := [m.id for m in lost if m.id not in hung + mute + doubted]:
+        if silent := [m.id for m in lost if m.id not in (*hung, *mute, *doubted, *status.empty_disks)]:
             message = f"no heartbeat from {_some(silent)}: start again, or `cluster drain` for good"
             yield Reason(level, "lost-node", message)
     if detoured := [node for node, report in _live_reports(status).items() if report.detoured]:

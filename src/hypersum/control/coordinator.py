@@ -438,6 +438,7 @@ class Coordinator:
             upkeep=self.janitor.upkeep(),
             closes=self._days.closes(),
             slow=state.slowness.named,
+            empty_disks=self.heartbeats.empty_disks(),
             next=following,
         )
 

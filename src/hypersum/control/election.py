@@ -21,10 +21,10 @@ from hypersum.control.restore.old_keys import UNMOVED, move_aside
 from hypersum.control.restore.survey import Restored
 from hypersum.control.state.catalog_proof import FOLLOWED_S, UNPROVEN, unheard_witnesses
 from hypersum.control.state.machine import HALTED, LINEAGE, speaks_truly
-from hypersum.control.state.tables import MEMBERS
+from hypersum.control.state.tables import MEMBERS, under
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.node.follower import running_s
-from hypersum.node.joining import Crowd
+from hypersum.node.joining import Crowd, displaced_by
 from hypersum.node.reach import reaches
 from hypersum.node.storage import Storage
 from hypersum.node.transport import as_error
@@ -232,7 +232,17 @@ class Election:
             if listed.address != follower.me.address and await reaches(follower.peers, listed.endpoint):
                 raise Unavailable(f"the node at {listed.address} has the id {self._me}")
 
+    async def _is_displacing(self) -> bool:
+        """Whether it has an empty folder in a known disk's place. As coordinator, it would admit itself."""
+        if not (follower := self._storage.follower).memory.is_empty:
+            return False
+        if displaced := displaced_by(follower.me, under(await self._catalog.read(MEMBERS), MEMBERS, Member)):
+            follower.warn_of_empty_folder(displaced)
+        return bool(displaced)
+
     async def _term(self, old_head: bytes | None) -> None:
+        if await self._is_displacing():
+            return await asyncio.sleep(ASK_S)
         if not self._has_kept_watch():
             await self._require_no_rival()
         found = await asyncio.gather(*map(self._catalog.read, (LINEAGE, HALTED, UNPROVEN)))

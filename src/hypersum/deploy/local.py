@@ -27,6 +27,7 @@ from hypersum.deploy.local_processes import (
 from hypersum.deploy.setup import CLIENT_FILE, CONFIG_FILE
 from hypersum.errors import HypersumError
 from hypersum.etcd import process as etcd_process
+from hypersum.node.label import declare_new, empty_remedies, has_served, is_declared_new
 from hypersum.paths import exists, real_path
 from hypersum.protocol import api
 from hypersum.protocol.config import (
@@ -100,10 +101,14 @@ def up(
             )
         if control_nodes not in (None, 3, 5) or count < (control_nodes or 0):
             raise HypersumError(f"--control-nodes {control_nodes}: give 3 or 5, and at least as many nodes")
+        for index in range(earlier := len(addresses)):
+            _require_disk(_folder_of(directory, index))
         addresses += [f"{HOST}:{port}" for port in free_ports(count - len(addresses))]
         config = _configure(directory, addresses, catalog, settings, control_nodes)
         running = {data: pid for pid, data in find_nodes(directory / CONFIG_FILE).items()}
         (directory / "nodes").mkdir(mode=0o700, exist_ok=True)  # Captures are private.
+        for index in range(earlier, count):
+            declare_new(_folder_of(directory, index))
         started: list[int] = []
         try:
             listed = [_describe(directory, i, addresses, config) for i in range(count)]
@@ -118,6 +123,16 @@ def up(
         except BaseException:
             stop(started)
             raise
+
+
+def _folder_of(directory: Path, index: int) -> Path:
+    return directory / "nodes" / str(index)
+
+
+def _require_disk(folder: Path) -> None:
+    """Refuse at once to start an earlier node on an empty folder, since it could only wait."""
+    if not (has_served(folder) or is_declared_new(folder)):
+        raise HypersumError(f"{folder} is empty, though its node had a disk: {empty_remedies(folder)}")
 
 
 def down(directory: Path) -> int:
@@ -213,7 +228,7 @@ def _with_etcd(control: Control) -> Control:
 
 
 def _describe(directory: Path, index: int, addresses: Sequence[str], config: ClusterConfig) -> LocalNode:
-    data = str(directory / "nodes" / str(index))
+    data = str(_folder_of(directory, index))
     cores = max(1, len(os.sched_getaffinity(0)) // len(addresses))
     command = (
         *(sys.executable, "-P", "-m", "hypersum", "node", "--config", str(directory / CONFIG_FILE)),

@@ -92,6 +92,7 @@ class EtcdMember:
         self.is_onlooker: Callable[[], bool | None] = lambda: None  # The node sets these too.
         self.needs_workers: Callable[[], bool | None] = lambda: None  # As in `Progress`, if it knows.
         self.slow_nodes: Callable[[], Container[str]] = tuple
+        self.require_disk: Callable[[], None] = lambda: None  # Raises if another is now at its path.
         self._needs_workers: bool | None = None  # Its latest answer.
         self._has_workers = False
         self._advert = Advert()
@@ -195,6 +196,7 @@ class EtcdMember:
         return failure
 
     def _prepare_folder(self, progress: Progress, way: Start | Behind) -> Progress:
+        self.require_disk()
         if way.founding not in ("", progress.founding):
             etcd_folder.set_aside(self._folder)
             progress = Progress(way.founding)
@@ -292,6 +294,7 @@ class EtcdMember:
             progress = gate.taking_part(self._me, progress, _running(self._adverts, saved.founding))
             if progress != saved:
                 try:
+                    await asyncio.to_thread(self.require_disk)
                     await asyncio.to_thread(etcd_folder.write_progress, self._folder, progress)
                 except OSError as error:
                     log.warning("etcd's progress can't be recorded: %s", error)

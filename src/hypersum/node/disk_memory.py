@@ -11,7 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from hypersum.errors import Unavailable
-from hypersum.node.label import Disk, copy_refusal, read_label, write_label
+from hypersum.node.label import NEW_DISK_FILE, Disk, copy_refusal, is_declared_new, read_label, write_label
 from hypersum.node.signing import proof_in
 from hypersum.protocol.messages import Echo, Heartbeat
 from hypersum.protocol.view import Grant, Tokens, View, revocations_in
@@ -26,12 +26,14 @@ class DiskMemory:
     def __init__(
         self, folder: Path, cluster: str, node: str, proves: Callable[[Proof | None, Witness], bool]
     ) -> None:
-        self._folder, self._node, self._proves = folder, node, proves
+        self.folder, self._node, self._proves = folder, node, proves
         self.disk = read_label(folder, cluster)
         if self.disk.copy_of == node:
             raise copy_refusal(folder, node)
         self.journal_blobs: Callable[[], Iterable[str]] = list  # Those on its disk.
         self.start_of: Callable[[str], bytes] = lambda _: b""  # Of one of those, as far as its proof.
+        self.has_blobs: Callable[[], bool] = lambda: False
+        self.require_disk: Callable[[], None] = lambda: None  # As in `Blobs`.
         self._saved: Disk | None = None  # By this run.
         self._saving, self._save_now = asyncio.Lock(), asyncio.Event()
         self._noted: View | None = None  # The last one of a trusted catalog, which the label is taken from.
@@ -40,6 +42,11 @@ class DiskMemory:
     @property
     def noted_term(self) -> str:
         return self._noted.term_id if self._noted else ""
+
+    @property
+    def is_empty(self) -> bool:
+        """Whether its folder may be a bare mount point: it has neither served nor been declared new."""
+        return not (self.disk.witness.commit or self.has_blobs() or is_declared_new(self.folder))
 
     @property
     def revocations(self) -> set[Grant]:
@@ -142,8 +149,13 @@ class DiskMemory:
         async with self._saving:
             saved, disk = self._saved, self.disk
             if not saved or _is_behind(saved, wanted) or saved.of_halts != disk.of_halts:
-                await asyncio.to_thread(write_label, self._folder, disk)
+                await asyncio.to_thread(self._write_label, disk)
                 self._saved = disk
+
+    def _write_label(self, disk: Disk) -> None:
+        write_label(self.folder, disk, self.require_disk)
+        if disk.witness.commit and not (self._saved and self._saved.witness.commit):
+            (self.folder / NEW_DISK_FILE).unlink(missing_ok=True)  # The word is used up.
 
     async def keep_saving(self) -> None:
         while True:
@@ -155,5 +167,5 @@ class DiskMemory:
         """A copy of a disk stays stopped, or it would take over when its rival reboots."""
         async with self._saving:
             self.disk = replace(self.disk, copy_of=self._node)
-            await asyncio.to_thread(write_label, self._folder, self.disk)
-        raise copy_refusal(self._folder, self._node)
+            await asyncio.to_thread(self._write_label, self.disk)
+        raise copy_refusal(self.folder, self._node)

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from hypersum.errors import Busy, Denied, HypersumError, Stale, Unavailable
 from hypersum.node.disk_memory import DiskMemory
 from hypersum.node.joining import ASKS_A_SECOND, ask_in_turn, pause_s
-from hypersum.node.label import incarnation_of
+from hypersum.node.label import empty_remedies, incarnation_of
 from hypersum.node.reach import Links, Voice, Way
 from hypersum.node.signing import Signing, view_digest
 from hypersum.node.team_heartbeats import TeamHeartbeats
@@ -89,7 +89,7 @@ class Follower:
         self.heard_s = -TRUST_VIEW_S
         self._current_s = running_s()  # Its view is at least as new as this.
         self._joined_s: float | None = None
-        self._warn_s = 0.0
+        self._warn_s = self._warn_empty_s = 0.0
         self._mislisted = False
         self._team = TeamHeartbeats(peers)
         self._crowds: dict[str, int] = {}  # How many nodes each control node last said were asking.
@@ -347,7 +347,7 @@ class Follower:
         """Ask one control node, or an unlisted coordinator that it names, until there is no more need."""
         drain, address = None, control
         while self._is_adrift():
-            call = Join(self.me, restarted=self._joined_s is None, drain=drain)
+            call = Join(self.me, restarted=self._joined_s is None, drain=drain, empty=self.memory.is_empty)
             try:
                 refusal = await ask_in_turn(self.peers, address, call, self.cluster_size())
             except Unavailable as error:
@@ -366,13 +366,23 @@ class Follower:
             if address == control and refusal.coordinator not in ("", *self.control_addresses):
                 address = refusal.coordinator
                 continue
-            if monotonic() > self._warn_s:
+            if refusal.displaced:
+                self.warn_of_empty_folder(refusal.displaced)
+                self._warn_s = monotonic() + WARN_S  # The standbys' refusals would only distract.
+            elif monotonic() > self._warn_s:
                 log.warning("can't join the cluster: %s", refusal.reason)
                 self._warn_s = monotonic() + WARN_S
             self._crowds[address] = refusal.crowd or self._crowds.get(address, 0)
             address = control
             # Those that never hold back ask once a second, or eight of them would double the asking.
             await asyncio.sleep(pause_s(max(self._crowd(), min(self.cluster_size(), ASKS_A_SECOND))))
+
+    def warn_of_empty_folder(self, displaced: str) -> None:
+        """Log, now and then, why this node waits."""
+        if monotonic() > self._warn_empty_s:
+            self._warn_empty_s, folder = monotonic() + WARN_S, self.memory.folder
+            remedies = empty_remedies(folder)
+            log.error("%s is empty, and the cluster knows a disk of node %s: %s", folder, displaced, remedies)
 
     def _on_denied(self, address: str, error: Denied) -> Refusal:
         """Stop this node if most others refuse its secret. One of them may have the wrong file itself."""

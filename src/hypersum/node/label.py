@@ -2,6 +2,8 @@
 
 import os
 import re
+import shlex
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -20,6 +22,7 @@ from hypersum.store.folder import CATALOG_FILE
 
 DISK_FORMAT = 2
 LABEL_FILE = "disk.json"
+NEW_DISK_FILE = "new-disk"  # The operator's word that an empty folder may replace a known disk.
 _CHECKSUM = re.compile(rb'(.*),"checksum":"(.{16})"}', re.DOTALL)  # Of all before it. Old labels have none.
 
 
@@ -59,7 +62,33 @@ def copy_refusal(folder: Path, node: str) -> HypersumError:
     )
 
 
-def read_label(folder: Path, cluster: str) -> Disk:
+def has_served(folder: Path) -> bool:
+    """Whether a node's folder holds a blob, or has followed a cluster."""
+    return bool(read_label(folder, None).witness.commit or Blobs(folder).folders())
+
+
+def is_declared_new(folder: Path) -> bool:
+    return exists(folder / NEW_DISK_FILE)
+
+
+def declare_new(folder: Path) -> None:
+    """Give the operator's word that an empty folder is no bare mount point: see journal/empty-disks.md.
+
+    It lies on the very disk that it is about, and goes once that has served, so it approves no later loss.
+    """
+    durable.make_folder(folder)
+    with durable.writing(folder / NEW_DISK_FILE):
+        pass
+
+
+def empty_remedies(folder: Path | None = None) -> str:
+    """Return what an operator can do about an empty folder, here or on another machine."""
+    command = f"`hypersum cluster new-disk {shlex.quote(str(folder)) if folder else 'FOLDER'}`"
+    return f"mount its disk, or if that is lost or replaced, run {command}" + " on its machine" * (not folder)
+
+
+def read_label(folder: Path, cluster: str | None) -> Disk:
+    """Return the folder's label, or a new one. It must be of that cluster, if one is given."""
     try:
         label = (folder / LABEL_FILE).read_bytes()
         if (sealed := _CHECKSUM.fullmatch(label)) and sealed[2] != _checksum(sealed[1]):
@@ -75,8 +104,8 @@ def read_label(folder: Path, cluster: str) -> Disk:
                 "give this node another folder"
             ) from None
         # New, or damaged: its blobs are checked one by one.
-        return Disk(cluster, os.urandom(8).hex())
-    if disk.cluster != cluster:
+        return Disk(cluster or "", os.urandom(8).hex())
+    if cluster not in (None, disk.cluster):
         raise HypersumError(f"{folder} belongs to cluster {disk.cluster}: give this node another folder")
     return replace(disk, format=DISK_FORMAT)
 
@@ -85,7 +114,9 @@ def _checksum(fields: bytes) -> bytes:
     return xxh3_64_hexdigest(fields).encode()
 
 
-def write_label(folder: Path, disk: Disk) -> None:
+def write_label(folder: Path, disk: Disk, require_disk: Callable[[], None] = lambda: None) -> None:
+    """`require_disk` may raise, to keep the label off another disk that has come to be at that path."""
     fields = msgspec.json.encode(disk).removesuffix(b"}")
     with durable.writing(folder / LABEL_FILE) as file:
+        require_disk()  # If the disk changes any later, the file can't get its name.
         file.write(b'%s,"checksum":"%s"}' % (fields, _checksum(fields)))

@@ -173,6 +173,7 @@ class Refusal(Struct, frozen=True):
     rival: Member | None = None  # A running node that has the asker's id. Asking again won't help.
     drain: int | None = None  # The asker is draining. To end that, it must ask again and name this.
     coordinator: str = ""  # Its last known address, which the asker's settings may lack, as during a grow.
+    displaced: str = ""  # The node whose disk the asker's empty folder may not replace.
 
 
 class Join(Call[Refusal | None], frozen=True):
@@ -180,6 +181,7 @@ class Join(Call[Refusal | None], frozen=True):
     member: Member
     restarted: bool
     drain: int | None = None  # From a refusal, which shows that this call was made since the drain began.
+    empty: bool = False  # As in `NodeReport`.
 
 
 class ReserveFrom(Call[str], frozen=True):

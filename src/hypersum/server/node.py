@@ -61,7 +61,7 @@ from hypersum.protocol.tls import Identity
 from hypersum.server.budget import Budget
 from hypersum.server.door import Door, accept
 from hypersum.store.blob_names import JOURNAL, SCRATCH
-from hypersum.store.blobs import Blobs
+from hypersum.store.blobs import Blobs, DiskGone
 from hypersum.store.payload import PROCESS_ERRORS
 from hypersum.work.adding import perform_together
 from hypersum.work.band import lead, with_stand_ins
@@ -121,8 +121,11 @@ class Node:
         self.follower.signing = Signing(self.identity)
         self.blobs = (blobs or Blobs)(folder)
         self.blobs.prepare()
+        self.blobs.keep_to_disk()
         self.follower.is_hung = self.is_hung
         self.follower.memory.journal_blobs = partial(self.blobs.inventory, JOURNAL)
+        self.follower.memory.has_blobs = lambda: self.blobs.used_bytes > 0
+        self.follower.memory.require_disk = self.blobs.require_disk
         self.follower.memory.start_of = self._start_of
         self.storage = Storage(self.blobs, self.follower, config.settings)
         self.captures = Captures(self.storage)
@@ -140,6 +143,7 @@ class Node:
         self.etcd = EtcdMember(config, config_dir, folder, me.id, self.identity)
         self.etcd.is_retired, self.etcd.is_onlooker = self.follower.is_retired, self._is_onlooker
         self.etcd.needs_workers, self.etcd.slow_nodes = self._needs_workers, lambda: self.follower.slow
+        self.etcd.require_disk = self.blobs.require_disk
         self.election: Election | None = None
         self.handlers[messages.Join] = self._refuse_join
         if me.control:
@@ -255,6 +259,7 @@ class Node:
             unreached=tuple(sorted(self.follower.links.unreached)[:NAMED_LINKS]),
             unread_s=self.repairer.unread_s,
             repairs=self.repairer.queued,
+            empty=self.follower.memory.is_empty,
             settings=self.config.settings.shared() if self.me.control else None,
         )
 
@@ -332,6 +337,8 @@ class Node:
         """A disk that takes no blob though it has room is failing, whatever the error."""
         try:
             await asyncio.to_thread(self.blobs.probe)
+        except DiskGone as error:  # Its next start finds out what is there now.
+            raise HypersumError(f"{error.strerror}, so node {self.me.id} stops") from None
         except DiskFull:
             self._failing = False
         except OSError as error:

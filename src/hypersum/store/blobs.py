@@ -15,7 +15,7 @@ import xxhash
 
 from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.matrix.tile import slice_tile
-from hypersum.paths import exists, is_dir, is_file, listed
+from hypersum.paths import exists, is_dir, is_file, listed, stat_of
 from hypersum.plan.stored import CAPTURES, Ref
 from hypersum.store import durable
 from hypersum.store.blob_names import FOLDER, NAME, PARTIAL, SCRATCH, folder_of, purpose_of, section_of
@@ -34,6 +34,10 @@ from hypersum.store.room import Claim, Claims, Purpose
 
 SYNC_BYTES = 2**24
 DRAFT_SUFFIX = ".hypersum-draft"  # The root may be a folder of the user's, with drafts of their own.
+
+
+class DiskGone(OSError):
+    """The folder at a root's path is no longer the one that was opened there."""
 
 
 class Draft:
@@ -55,6 +59,7 @@ class Draft:
             try:
                 self._opened = self.path.open("x+b")
             except FileNotFoundError:  # Somebody has removed the folder.
+                self._blobs.require_disk()
                 self.path.parent.mkdir(exist_ok=True)
                 self._opened = self.path.open("x+b")
         return self._opened
@@ -147,6 +152,7 @@ class Blobs:
         self.root, self.calls, self.claims = root, Calls(), Claims()
         self.used_bytes = 0  # With the quarantine's.
         self.damaged = 0
+        self._disk: os.stat_result | None = None  # The root, as `keep_to_disk` found it.
         self._folders: set[Path] = set()
         self._stuck: dict[str, set[str]] = {}  # By folder, the names whose inodes are damaged, or its own.
         self._undeletable: set[str] = set()
@@ -173,6 +179,15 @@ class Blobs:
         durable.make_folder(self.root / "blobs")
         self.survey(None)
 
+    def keep_to_disk(self) -> None:
+        """Have `require_disk` insist on the present root. Keep a file open there, so its inode lasts."""
+        self._disk = stat_of(self.root)
+
+    def require_disk(self) -> None:
+        """Raise DiskGone if the root has been unmounted, mounted over or moved away since then."""
+        if self._disk and not ((now := stat_of(self.root)) and os.path.samestat(now, self._disk)):
+            raise DiskGone(errno.ESTALE, f"the disk at {self.root} has been unmounted, or mounted over")
+
     def path(self, name: str) -> Path:
         if not NAME.fullmatch(name):
             raise HypersumError(f"{name[:80]!r} is not a blob's name")
@@ -186,6 +201,7 @@ class Blobs:
     @contextmanager
     def writing_in(self, folder: Path) -> Iterator[None]:
         """If the block fails, the probe tries this folder from then on."""
+        self.require_disk()
         try:
             self.make_folder(folder)
             yield
@@ -346,6 +362,8 @@ class Blobs:
 
     def probe(self) -> None:
         """Raise OSError unless a blob could be committed. A write alone would reach only the page cache."""
+        with self.calls:
+            self.require_disk()
         for folder in self.root / "drafts", *list(self._refusing):
             with self.draft("journal") as draft:
                 draft.write(MAGIC)

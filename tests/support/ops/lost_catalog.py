@@ -1,8 +1,10 @@
 """Losing the catalog of real nodes."""
 
 import shutil
+from pathlib import Path
 
 from hypersum.deploy import local
+from hypersum.node.label import declare_new
 
 DAY = "2027-01-04"
 
@@ -13,4 +15,5 @@ def lose_catalog(cluster, *emptied):
         path.unlink()
     for node in emptied:
         shutil.rmtree(node.dir)
+        declare_new(Path(node.dir))
     return local.up(cluster.directory)

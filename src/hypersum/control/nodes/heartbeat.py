@@ -18,6 +18,7 @@ from hypersum.control.state.liveness import DOWN_MISSES, DOWN_S
 from hypersum.control.state.term import Term
 from hypersum.errors import Unavailable
 from hypersum.node.follower import SURE_S, running_s
+from hypersum.node.joining import FORGET_S, displaced_by
 from hypersum.node.relay import RELAY_TRIES, is_mostly_silent
 from hypersum.node.team_heartbeats import ECHO_S
 from hypersum.node.transport import first_answer
@@ -87,6 +88,7 @@ class Heartbeats:
         self._grants: tuple[Grant, ...] = ()
         self._regranted = 0, 0.0  # The first beat that had those, and its time.
         self._knocked_s: dict[str, float] = {}
+        self._empty_s: dict[str, float] = {}  # By node, when an empty folder last asked for its place.
         self._poor_relays: set[str] = set()  # Each found most of its team silent, when it last relayed.
         self._failed_relays: set[str] = set()  # The last call to each ended without an answer.
         self._overdue: set[asyncio.Task[TeamEchoes]] = set()  # Calls to relays that a beat went on without.
@@ -287,13 +289,19 @@ class Heartbeats:
                 self._term.handle(events.Missed(node, DOWN_S * stretch))
 
     async def join(self, call: Join) -> Refusal | None:
-        """Admit a node, unless a running one has its id. One whose address or disk it has is retired."""
+        """Admit a node, unless a running one has its id. One whose address or disk it has is retired.
+
+        An empty folder takes no known disk's place, since that disk may only be unmounted.
+        """
         state, member = self._state, call.member
         before = state.members.get(member.id)
         if before and before.address != member.address and await self._answers(member.id):
             reason = f"the node at {before.address} has the id {member.id}: stop it, or give another --id"
             return Refusal(reason, rival=before)
         others = state.forerunners(member) if not before or before.endpoint != member.endpoint else ()
+        if call.empty and (displaced := displaced_by(member, filter(None, (before, *others)))):
+            self._empty_s[displaced] = monotonic()
+            return Refusal(f"an empty folder can't replace the disk of node {displaced}", displaced=displaced)
         replaced = [old.id for old in others if not await self._answers(old.id)]
         # A join that was held up on its way may be older than the drain.
         now = state.members.get(member.id)
@@ -301,7 +309,15 @@ class Heartbeats:
             return Refusal(f"node {member.id} is draining", drain=now.changed)
         self._term.handle(events.Joined(call, replaced))
         self._knocked_s[member.id] = monotonic()
+        for node in replaced:
+            self._empty_s.pop(node, None)
         return None
+
+    def empty_disks(self) -> tuple[str, ...]:
+        """Return the nodes in whose place an empty folder has lately asked to join, and no disk answers."""
+        oldest_s, heard_s = monotonic() - FORGET_S, self._state.heard_s
+        asked = sorted(self._empty_s.items())
+        return tuple(node for node, at_s in asked if at_s > max(oldest_s, heard_s.get(node, oldest_s)))
 
     async def _answers(self, node: str) -> bool:
         """Give it as long as any node gets before it is found down."""

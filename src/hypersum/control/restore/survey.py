@@ -26,12 +26,13 @@ from hypersum.control.restore.restored_tokens import (
 )
 from hypersum.control.state.catalog_proof import names_text, newest
 from hypersum.control.state.incomplete_days import DOUBT, Doubt
-from hypersum.control.state.machine import HALTED, LINEAGE, WATERMARK, speaks_truly
+from hypersum.control.state.machine import HALTED, LINEAGE, WATERMARK, State, speaks_truly
 from hypersum.control.state.tables import MEMBERS, REVOKED, TAPS, TOKENS, under
 from hypersum.control.state.term import Term
 from hypersum.control.state.unexplained_blobs import UNEXPLAINED, unexplained_entries
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.node.joining import ASKS_A_SECOND
+from hypersum.node.label import empty_remedies
 from hypersum.plan import records
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api
@@ -115,6 +116,7 @@ async def plan_restore(term: Term, heartbeats: Heartbeats, call: api.Restore, ad
     began_s, read = monotonic(), dict[str, Batch]()
     while True:
         await heartbeats.fresh()
+        _require_no_empty_folder(term.state)
         try:
             findings = await _survey(term, call, read)
         except _Unlisted:  # A node that has just joined is asked only once a heartbeat has named it.
@@ -131,6 +133,14 @@ async def plan_restore(term: Term, heartbeats: Heartbeats, call: api.Restore, ad
             if late:
                 raise HypersumError(_refusal(findings))
         await asyncio.sleep(POLL_S)
+
+
+def _require_no_empty_folder(state: State) -> None:
+    """A lost catalog can't say which disks it knew, so any empty folder may be in the place of one."""
+    if empty := sorted(
+        node for node, report in state.reports.items() if report.empty and node not in state.down
+    ):
+        raise HypersumError(f"the folder of node {names_text(empty)} is empty: {empty_remedies()}")
 
 
 async def _survey(term: Term, call: api.Restore, read: dict[str, Batch]) -> _Findings:

@@ -94,6 +94,7 @@ class NodeReport(Struct, frozen=True, gc=False):
     volume_bytes: int = 0  # The size of its file system.
     unreached: tuple[str, ...] = ()  # The addresses of some nodes that are up, and that it can't call.
     unread_s: float | None = None  # It has read all its copies within this time, if it has since it started.
+    empty: bool = False  # Its folder has never been in service, and no operator has declared it new.
 
     @property
     def is_stuck(self) -> bool:

@@ -1,0 +1,76 @@
+"""What an operator sees and does when real nodes' disks aren't mounted."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from hypersum.deploy import local
+from hypersum.deploy.local_processes import has_ended, spawn
+from hypersum.etcd.folder import recorded
+from tests.client.commands import health, run, wait_for
+from tests.ops.days import Day, connect
+from tests.ops.etcd_rig import needs_etcd
+
+DAY = "2026-01-05"
+
+
+def unmount(node):
+    Path(node.dir).rename(f"{node.dir}.disk")
+    Path(node.dir).mkdir()
+
+
+def mount(node):
+    Path(node.dir).rename(f"{node.dir}.bare")
+    Path(f"{node.dir}.disk").rename(node.dir)
+
+
+def test_each_command_names_the_empty_folder_until_the_word_is_given_once(start_cluster):
+    cluster = start_cluster(3)
+    node, store = cluster.nodes[2], ("--store", cluster.client_file)
+    unmount(node)
+    wait_for(lambda: has_ended(node.pid), "it notices")
+    assert "unmounted" in node.log.read_text().splitlines()[-1]
+    refusal = run("cluster", "up", "--dir", cluster.directory, "--detach", code=1).err
+    assert "mount its disk" in refusal and f"hypersum cluster new-disk {node.dir}" in refusal
+
+    assert not any(has_ended(other.pid) for other in cluster.nodes[:2])
+    spawn(node.command, node.log)
+    verdict = health("--json", *store, code=1, shows=lambda done: "empty-disk" in done.out)
+    assert "lost-node" not in {reason["kind"] for reason in json.loads(verdict.out)["reasons"]}
+    assert "empty disk" in run("status", *store).out
+    assert f"hypersum cluster new-disk {node.dir}" in node.log.read_text()
+
+    run("cluster", "new-disk", node.dir)
+    run("cluster", "wait", node.id, *store)
+    wait_for(lambda: not Path(node.dir, "new-disk").exists(), "the word is used up")
+    assert "has served" in run("cluster", "new-disk", node.dir, code=1).err
+
+
+@needs_etcd
+@pytest.mark.parametrize("count", [1, 3])
+def test_control_nodes_wait_until_their_disks_are_mounted_over_them(start_cluster, count):
+    """With all three, etcd starts afresh, and the cluster takes its catalog for lost meanwhile."""
+    cluster = start_cluster(4, "etcd")
+    store, bare = ("--store", cluster.client_file), cluster.nodes[:count]
+    with connect(cluster) as client:
+        (day := Day(DAY)).send(client)
+    local.down(cluster.directory)
+    before = [recorded(Path(node.dir, "etcd")) for node in bare]
+    for node in bare:
+        unmount(node)
+    pids = [spawn(node.command, node.log) for node in cluster.nodes]
+    if count == 1:
+        health(*store, code=2, shows=lambda done: "folder of 0 is empty" in done.out)
+        wait_for(lambda: recorded(Path(bare[0].dir, "etcd")).revision > before[0].revision, "etcd serves")
+    else:
+        health(*store, code=2, shows=lambda done: "gone backwards" in done.out)
+        assert "is empty: mount its disk" in run("cluster", "restore", *store, code=1).err
+    for node in bare:
+        mount(node)
+    wait_for(lambda: all(map(has_ended, pids[:count])), "they notice")
+    assert [recorded(Path(node.dir, "etcd")) for node in bare] == before
+    assert not local.up(cluster.directory).status.halted
+    with connect(cluster) as client:
+        client.publish(DAY)
+        day.check(client)
