@@ -9,6 +9,7 @@ from hypersum.client import health
 from hypersum.control.audit.auditor import Auditor
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.protocol import api
+from tests.placement.disks import at_risk, promised
 from tests.placement.site import day_after, run
 
 OLD = day_after(-2)
@@ -28,6 +29,28 @@ def test_full_disks_are_critical_when_the_rest_are_in_one_zone(tmp_path):
         await asyncio.sleep(5)
         worst = health.judge(await site.ask(api.GetStatus()), [], 0)[0]
         assert (worst.kind, worst.level) == ("full-disk", health.Severity.CRITICAL)
+
+    run(scenario, tmp_path)
+
+
+def test_health_is_not_ok_until_a_replaced_nodes_copies_are_back(tmp_path):
+    """The newcomer takes the address in the moment when the old node is found down."""
+
+    async def scenario(site):
+        *_, dead = await site.found("aaaa")
+        await site.fill([-2, -1])
+        await asyncio.sleep(10)
+        things = await promised(site)
+        site.destroy(dead)
+        site.boot(new := site.machine("a", address=dead.address))
+        looks = 0
+        while at_risk(things, site.running):
+            status = await site.ask(api.TROUBLES)
+            if any(member.id == new.id for member in status.roster.members) and at_risk(things, site.running):
+                assert any(reason.level for reason in health.judge(status, [], 0))
+                looks += 1
+            await asyncio.sleep(0.1)
+        assert looks
 
     run(scenario, tmp_path)
 

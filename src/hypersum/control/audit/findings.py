@@ -86,7 +86,8 @@ class Redundancy:
         self.suspect_groups: set[str] = (
             set()
         )  # Those of them that may have lost a copy, and not only moved one.
-        self.holders = set(term.state.members)  # Without the new nodes that have had no blob to lose.
+        # The nodes that may have a needed copy: neither new ones, nor those that a drain has emptied.
+        self.holders = {node for node, member in term.state.members.items() if not member.drained}
         self.nodes_to_audit: set[str] = set()  # They may have come back with copies of other groups.
         # By group, its former nodes that have a part of something lost, each with a day that it belongs to.
         self.last_holders: dict[str, dict[str, str]] = {}
@@ -184,7 +185,7 @@ class Redundancy:
 
     def could_lose(self, nodes: Iterable[str]) -> bool:
         """Whether a change to one of these may have cost a copy that is needed."""
-        return any(node in self.holders and not self._state.members[node].drained for node in nodes)
+        return not self.holders.isdisjoint(nodes)
 
     def unchecked(self) -> str:
         """Return what the findings don't speak for, so that no loss there would be known."""

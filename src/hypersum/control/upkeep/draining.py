@@ -52,11 +52,15 @@ class Draining:
         is_unsearched = node in redundancy.nodes_to_audit or node in self._term.disturbed_nodes
         return redundancy.has_seen_all and not (is_leaving or is_unsearched)
 
+    def _note_emptied(self, node: str) -> None:
+        self._term.handle(events.Emptied(node))
+        self._redundancy.holders.discard(node)
+
     def finish(self) -> None:
         """A dead node's drain may have returned while copies were missing, so nobody may ask again."""
         for node in sorted(self._state.down):
             if not self._state.members[node].drained and self._is_empty(node):
-                self._term.handle(events.Emptied(node))
+                self._note_emptied(node)
 
     async def drain(self, call: api.Drain) -> bool:
         state, redundancy, node = self._state, self._redundancy, call.node
@@ -78,7 +82,7 @@ class Draining:
         groups = {group.id for group in state.groups.values() if node in group.leaving}
         unexplained = await self._unexplained_on(node)
         if not unexplained and self._is_empty(node):
-            self._term.handle(events.Emptied(node))
+            self._note_emptied(node)
             return True
         # A dead node gives nothing, so waiting won't bring what others can't. One that fell silent
         # during its drain may only be rebooting, with the last copy. Neither is called drained.

@@ -181,7 +181,8 @@ class Janitor:
         while True:
             reports, holders = self._state.reports, self.redundancy.holders
             new = reports.keys() - holders - self._term.disturbed_nodes
-            holders.update(node for node in new if reports[node].used_bytes)
+            members = self._state.members
+            holders.update(node for node in new if reports[node].used_bytes and not members[node].drained)
             if not self._state.halted:
                 self._term.capacities.note(self._term.now_s())
             await asyncio.sleep(max(TICK_S, len(reports) / DISKS_A_SECOND))

@@ -1,0 +1,70 @@
+# An empty folder replaces a disk only on the operator's word
+
+## The problem
+
+In 0.9.0 a node that started on an empty folder took its old disk's place at once. Three of six disks were left unmounted at a boot. Their nodes joined with the bare mount points and took uploads, and once the disks were mounted four acknowledged files were gone, though no disk had failed.
+A lost disk and an unmounted one look the same, so no rule can tell them apart.
+
+Reading the code showed a second way. After an unmount under a running node, the node made its folders again in the mount point, and wrote its label there at the next heartbeat. That folder then passed for an old copy of the disk at every later boot.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| A flag, `node --new-disk` | It stays in the unit file, and approves every later loss |
+| A flag that names the lost disk | Harmless if it stays, but the operator must look up an id, edit a file and restart |
+| An admin call to the coordinator | There is no coordinator when the control nodes' own disks are the empty ones, as on a single server |
+| Format every disk before its first start | It would also catch a node that has a new id and a new address. But it adds a step to every new machine, and breaks every script that adds one |
+| Only `RequiresMountsFor` in the unit | It covers neither containers nor a disk that is missing from `fstab`. We added it too |
+| **A command that leaves a file on the new disk** | Chosen. The word lies on the one disk that it is about, needs no coordinator and no restart, and goes once that disk has served |
+
+`cluster new-disk` refuses a disk that has served, so a unit that ran it before each start would fail at its first ordinary restart.
+
+## The rule
+
+A folder is *empty* if it has no blob, has never followed a trusted catalog, and hasn't been declared new. It may not join under the id or at the address of a known node that has another disk. Three places apply that:
+
+- The coordinator refuses the join, and lists the node in its status until a disk answers there.
+- A control node doesn't stand for election, since a coordinator admits itself.
+- A restore is refused while any running node is empty. A lost catalog can't say which disks it knew, least of all when its journal lies on the unmounted ones.
+
+A refused node waits and doesn't exit, because its asking is how `status` and `health` know of it. So the disk is usually mounted over a running node. The node compares its folder's device and inode with those at its start before it names a blob, writes its label or records etcd's progress, and it exits at its next probe.
+
+An empty control node's etcd member still joins. It can't know that it is refused until a catalog answers, and the [gate](etcd-gate.md) already handles empty and old members.
+
+We considered asking for the word whenever any other disk takes a known one's place. A catalog that has gone backwards would then refuse the very disk that could expose it, and damaged labels and swapped disks would each need an exception.
+
+## What failed
+
+- The first version kept a node listed as waiting until it joined again. A mounted disk often just answers its heartbeat, and never joins.
+- `cluster up` first checked the folders after it had applied its settings, so a refusal could stop the running nodes.
+
+## What remains
+
+- A node with both a new id and a new address passes for an added one.
+- An older copy of the data under the mount point passes for an old disk.
+- While 0.4.0's catalog is still being migrated, a node that the new catalog doesn't list yet isn't checked.
+- The tests move folders, which changes the inode as a mount does. No real systemd has run the unit.
+
+## Changed tests
+
+These tests empty a disk, and now declare it new as an operator would. None has another limit, workload, seed or assertion.
+
+| Where | What gives the word |
+| --- | --- |
+| `tests/faults/machines.py` | `Machine.wipe`, and so every `empty_disk` fault. `restore_disk` takes it away again, since an old disk must join without it |
+| `tests/simulation/disks.py` | A new `Disk`, and `Disk.empty`. `test_journal_gaps.py` now calls that where it emptied a disk by hand |
+| `tests/placement/site.py`, `test_returns.py` | Each new machine, and the case `disk` |
+| `tests/support/ops/lost_catalog.py`, `tests/ops/test_maintenance.py`, `test_false_catalogs.py` | Each folder that they remove |
+| `tests/releases/{write,history,halted,spoiled}.py`, `bench/day/node.py` | The blank clusters that they start from |
+
+The study's script stops at `cluster up`, which now refuses. A copy starts the nodes by their own commands instead: STUDY
+
+## A replaced node and `health`
+
+Once, after a dead node's address had gone to a new id, three blobs had two copies while `health` said ok.
+We drew schedules of that in the simulation, with 4 to 7 nodes and uploads under way, and compared `health` with the disks four times a second. About a third showed it, for up to three seconds.
+
+`health` warns that copies are unchecked when a node that may hold some comes or goes. Drained nodes were exempt, since they hold nothing. But a replaced node is marked as drained at once, in the very moment when it is found down, and the newcomer had never held anything. So nothing was said until the next audit, which a backlog may put off for 30 s. The repair itself was never late.
+A node is now exempt only once a drain has really emptied it. SEEDS The test is `test_health_is_not_ok_until_a_replaced_nodes_copies_are_back`.
+A node that has just died is still called well until it is found down, which takes 2.5 s.
