@@ -58,7 +58,7 @@ These tests empty a disk, and now declare it new as an operator would. None has 
 | `tests/support/ops/lost_catalog.py`, `tests/ops/test_maintenance.py`, `test_false_catalogs.py` | Each folder that they remove |
 | `tests/releases/{write,history,halted,spoiled}.py`, `bench/day/node.py` | The blank clusters that they start from |
 
-The study's script stops at `cluster up`, which now refuses. A copy starts the nodes by their own commands instead: STUDY
+The study's script stops at `cluster up`, which now refuses. A copy starts the nodes by their own commands instead: the three wait, `health` names them, four more files are acknowledged without them, and nothing is lost once the disks are mounted.
 
 ## A replaced node and `health`
 

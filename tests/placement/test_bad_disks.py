@@ -234,7 +234,9 @@ def test_a_holder_that_restarts_during_an_upload_is_asked_for_its_shard(tmp_path
 
         async def restart_a_holder(ingest, call, *rest):
             if not restarted:
-                holders = (m for m in machines[3:] if any(".stripe" in name for name in m.blobs()))
+                # A slow node may have a shard too, which the upload has done without.
+                named = {ingest.follower.layout.member(slot).id for slot, _ in call.stripes[0]}
+                holders = (m for m in machines[3:] if m.id in named)
                 restarted.append(holder := next(m for m in holders if m.id != ingest.follower.me.id))
                 site.stop(holder)
                 if rolled_back:
