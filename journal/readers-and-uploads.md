@@ -39,6 +39,9 @@ The replies to `backup` and `restore` are still whole. They need an admin's toke
 
 Six nodes had two cores of a busy machine, and the clients two more. There were 1,825 days, and a tap sent four small files a second. Each row is one run.
 
-FIGURES
+| Release | Taps | Readers | Slowest acknowledgement | Looks that failed | Control nodes' peak |
+| --- | --- | --- | --- | --- | --- |
+| 0.9.0 | 400 | 30 `status DAY` | 41.9 s | 30 of 30 | 566 MiB |
+| Now | 400 | 30 `status DAY` | 0.16 s | None | 104 MiB |
 
 The tests, in `tests/cluster/test_crowds_of_readers.py`, count the days and names that each command asks for, and the work in a turn of the loop.
