@@ -72,6 +72,7 @@ The testers, reviewers and developers that it names were language models.
 | [hash-or-range](hash-or-range.md) | Matrices are cut into key ranges and not hashed. Hashing balances better, but ranges give exact top lists in milliseconds and not seconds |
 | [host-and-hunt-speed](host-and-hunt-speed.md) | `host` sends one request to each node and spreads its load, which more than halved its time without changing where tiles lie |
 | [hunt-blind](hunt-blind.md) | The first blind test of the new `hunt` failed, on services that move. After three corrections, a second found 46 of 50 incidents, with 1.5 findings on a quiet day |
+| [hunt-claims](hunt-claims.md) | `hunt` gives a direction only where it holds whoever called, lists the largest hosts when it has no baseline, and a console link pins that baseline |
 | [hunt-history](hunt-history.md) | `hunt` judges each address against its own history, merges an incident's events, and learns from the earlier days what is common |
 | [hunt-rules](hunt-rules.md) | Every threshold of `hunt` in release 0.7.0 |
 | [hunt-speed](hunt-speed.md) | `hunt` reads a week in one native pass and keeps no profile, and a follower only glances at the newest hours |

@@ -1,6 +1,7 @@
 # The thresholds of `hunt` in release 0.7.0
 
 [The manual](../docs/hunting.md#hunt) says what each kind of finding means, and [hunt-history](hunt-history.md) how the rules were chosen. This is their full statement.
+Release 0.10.0 [dropped the rule of 1.6 packets a peer, and most directions](hunt-claims.md).
 
 An address is judged against its own history, and never against the day's total. A count *rises* if it is twice the highest that the same hours had on like days,
 and tops that by three times their range. So a steady server needs twice its usual, and an erratic host four times.

@@ -19,6 +19,7 @@ from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
 from hypersum.errors import Denied, HypersumError, NotFound
+from hypersum.periods import DAY_S, parse_day
 from tests.analysis.silences import silent_links  # noqa: F401
 from tests.analysis.stores import pcap, publish
 from tests.client.commands import wait_for
@@ -26,9 +27,14 @@ from tests.support.analysis.commands import read
 from tests.support.analysis.following import DAY, USUAL, command, hook, scan  # noqa: F401
 
 
+def calm(day):
+    """Return the first hour of a day, against which a later hour's scan stands out."""
+    return {(day, 0): {("10.0.0.1", "10.9.9.9"): 500, ("10.0.0.2", "10.9.9.9"): 500}}
+
+
 @pytest.mark.usefixtures("silent_links")
 def test_findings_are_printed_once_and_posted_once_the_webhook_works(tmp_path, hook):  # noqa: F811
-    store = publish(tmp_path, {("2026-06-01", 1): scan("192.0.2.9", 1200)})
+    store = publish(tmp_path, calm("2026-06-01") | {("2026-06-01", 1): scan("192.0.2.9", 1200)})
     printed, notes, hook.statuses = [], [], [500, 302]
 
     def follower():
@@ -44,7 +50,7 @@ def test_findings_are_printed_once_and_posted_once_the_webhook_works(tmp_path, h
 
     with closing(follower()) as first:
         first.turn()
-        publish(tmp_path, {("2026-07-01", 1): scan("192.0.2.1", 1200)})
+        publish(tmp_path, calm("2026-07-01") | {("2026-07-01", 1): scan("192.0.2.1", 1200)})
         first.turn()
         with pytest.raises(HypersumError, match="stop the other"):
             follower()
@@ -76,7 +82,7 @@ def test_a_day_whose_folder_is_built_anew_is_hunted(tmp_path, was_hunted):
         publish(tmp_path, {(day, 1): scan("192.0.2.9", 5)})
         follower.turn()
         shutil.rmtree(store)
-        publish(tmp_path, {(day, 2): scan("192.0.2.1", 1200)})
+        publish(tmp_path, calm(day) | {(day, 2): scan("192.0.2.1", 1200)})
         follower.turn()
     whole = hunt(View.open(open_source(store), Selection((day,))))
     assert [found["id"] for found in printed] == [found.id for found in whole]
@@ -98,7 +104,9 @@ def test_the_command_follows_a_cluster_s_snapshots(start_cluster, tmp_path, hook
                 process.terminate()
 
     with open_source(client_file) as cluster:
-        for count, source in enumerate(["192.0.2.1", "192.0.2.2"], 1):
+        cluster.upload("tap", "eve", pcap([(int(time.time()) - DAY_S, "10.0.0.1", "10.9.9.9", 1500)]))
+        cluster.publish(parse_day("yesterday"))
+        for count, source in enumerate(["192.0.2.1", "198.51.100.2"], 1):
             with following() as process:
                 now = int(time.time())
                 cluster.upload("tap", source, pcap((now, *ends, 1) for ends in scan(source, 1200)))
@@ -125,7 +133,7 @@ def test_a_follower_reports_past_200_and_python_warns_of_the_cut(tmp_path):
 
 
 def test_a_follower_hunts_the_taps_that_are_there_and_names_the_others_once(tmp_path):
-    store = publish(tmp_path, {(DAY, 1): scan("192.0.2.1", 1200)})
+    store = publish(tmp_path, calm(DAY) | {(DAY, 1): scan("192.0.2.1", 1200)})
     with command(tmp_path, "--store", store, "--tap", "tap", "--tap", "west") as (found, notes):
         (first,) = wait_for(found, "the scan")
         publish(tmp_path, {(DAY, 2): scan("192.0.2.2", 1200)})
@@ -133,10 +141,10 @@ def test_a_follower_hunts_the_taps_that_are_there_and_names_the_others_once(tmp_
         end = "to 24:00:00 UTC"
         assert notes() == [
             f"{DAY} has nothing from the tap 'west' so far",
-            f"{DAY} may be incomplete: tap has no file from 00:00:00 to 01:00:00 and from 02:00:00 {end}",
-            f"{DAY}: it takes some earlier days to tell what is new from what is a habit",
-            "without --home, findings have no direction, and only private addresses count as inside",
-            f"{DAY} may be incomplete: tap has no file from 00:00:00 to 01:00:00 and from 03:00:00 {end}",
+            f"{DAY} may be incomplete: tap has no file from 02:00:00 {end}",
+            f"{DAY}: there is no earlier day to compare with, so what is new can't be told",
+            "without --home, only private addresses count as inside",
+            f"{DAY} may be incomplete: tap has no file from 03:00:00 {end}",
         ]
     assert subprocess.run([sys.executable, "-m", *shlex.split(first["command"])], capture_output=True).stdout
 
@@ -181,8 +189,8 @@ def test_a_follower_ends_only_when_its_token_stays_refused(tmp_path, monkeypatch
 def test_the_commands_of_pythons_findings_keep_the_filter(tmp_path):
     store = publish(tmp_path, {(DAY, 9): scan("192.0.2.1", 1500) | {("192.0.2.1", "10.9.9.9"): 5000}})
     day = hypersum.open(store).day(DAY)
-    (found,) = day.exclude("10.9.9.9").hunt()
+    (found,) = (one for one in day.exclude("10.9.9.9").hunt() if one.address == "192.0.2.1")
     assert sum(row["packets"] for row in read(store, found.command.removeprefix("hypersum "))) == 1500
     with pytest.warns(UserWarning, match="too long to write out"):
-        (found,) = day.exclude(["10.9.9.9", *(f"11.{n // 200}.{n % 200}.1" for n in range(300))]).hunt()
+        found, *_ = day.exclude(["10.9.9.9", *(f"11.{n // 200}.{n % 200}.1" for n in range(300))]).hunt()
     assert "--exclude @FILE" in found.command

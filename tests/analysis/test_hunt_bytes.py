@@ -50,10 +50,12 @@ def test_uploads_and_a_flood_show_their_bytes_and_services(store):
     fields = "kind", "address", "sent_bytes", "received_bytes", "services"
     assert sorted(tuple(map(found.get, fields)) for found in read(store, f"hunt {DAY}")) == [
         ("flood", "10.1.1.80", 0, 250 * 60, ["tcp/80"]),
+        ("largest", "10.0.0.1", 100 * (300 * 24 + 37 * 276), 0, ["tcp/25"]),
+        ("largest", "10.9.9.9", 0, 100 * (300 * 24 + 37 * 276), ["tcp/25"]),
         ("transfer", "10.3.0.1", 8000 * 1514, 400 * 80, ["tcp/443", "tcp/22"]),
         ("transfer", "fd00::1", 8000 * 1514, 400 * 80, ["tcp/443", "tcp/22"]),
     ]
-    line = "it sent 12,112,000 bytes and received 32,000; that day, mostly tcp/443, tcp/22"
+    line = "it sent 12,112,000 bytes and received 32,000; its busiest services that day: tcp/443, tcp/22"
     assert line in run(store, f"hunt {DAY}").stdout
 
 

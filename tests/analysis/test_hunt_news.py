@@ -34,7 +34,7 @@ def test_a_first_flood_on_a_weekend_is_news_though_weekdays_are_busier(packets):
             yield cells(ip("198.18.0.1") + 256 * np.arange(10), "10.1.1.80", packets)
 
     (found,) = news(store_of(traffic), site=HOME)
-    assert (found.kind, found.address, found.hours, found.direction) == ("flood", "10.1.1.80", [3], "inbound")
+    assert (found.kind, found.address, found.hours, found.direction) == ("flood", "10.1.1.80", [3], None)
 
 
 def test_what_recurs_is_summed_up_and_crowds_out_nothing(monkeypatch):
@@ -74,7 +74,7 @@ def test_replies_belong_to_their_incident(days, site):
         ("scan", "192.0.2.9"),
         ("transfer", "10.3.0.1", "192.0.2.96"),
     ]
-    ways = ["inbound", "inbound", "internal", "outbound"] if site else [None] * 4
+    ways = [None, None, "internal", "outbound"] if site else [None] * 4
     assert [f.direction for f in sorted(found, key=lambda f: f.hours)] == ways
 
 
@@ -159,7 +159,7 @@ def test_without_earlier_days_a_slow_inside_sweep_ranks_above_the_pollers_and_a_
 
     found = news(store_of(traffic, DAYS[-1:]), on_lack=(notes := []).append)
     assert [f.kind for f in found] == ["scan", *["beacon"] * 20]
-    assert "earlier days to tell what is new" in notes[0] and "without --home" in notes[1]
+    assert "no earlier day to compare with" in notes[0] and "without --home" in notes[1]
 
 
 def test_a_carpet_is_named_without_the_hosts_that_were_busy_beside_it():
@@ -208,17 +208,16 @@ def folder(tmp_path_factory):
 
 
 TOLD = [
-    ("contact", "192.0.2.77", "10.0.0.8", [5], 5, "outbound"),
-    ("flood", "10.0.0.123", None, [3], 201, "inbound"),
-    ("contact", "192.0.2.79", "10.0.0.9", [6], 2, "inbound"),
-    ("contact", "192.0.2.78", None, [6], 1, "inbound"),
+    ("contact", "192.0.2.77", "10.0.0.8", [5], 5, None),
+    ("flood", "10.0.0.123", None, [3], 201, None),
+    ("contact", "192.0.2.79", "10.0.0.9", [6], 2, None),
+    ("contact", "192.0.2.78", None, [6], 1, None),
 ]
 
 
 def told(found):
-    return [
-        tuple(f[name] for name in ("kind", "address", "peer", "hours", "value", "direction")) for f in found
-    ]
+    fields = "kind", "address", "peer", "hours", "value", "direction"
+    return [tuple(map(f.get, fields)) for f in found if f["kind"] != "largest"]
 
 
 def options(folder):
@@ -227,10 +226,10 @@ def options(folder):
 
 def test_known_dismisses_one_kind_until_its_day_and_watch_reports_any_contact(folder):
     store = folder / "store"
-    assert {f["kind"] for f in read(store, f"hunt {FOLLOWED}")} == {"beacon", "flood"}
+    assert {f["kind"] for f in read(store, f"hunt {FOLLOWED}")} == {"beacon", "flood", "largest"}
     assert "without --home" in run(store, f"hunt {FOLLOWED}").stderr
     assert told(found := read(store, f"hunt {FOLLOWED} {' '.join(options(folder))}")) == TOLD
-    assert [row["packets"] for row in read(store, found[0]["command"].removeprefix("hypersum "))] == [3]
+    assert [row["packets"] for row in read(store, found[0]["command"].removeprefix("hypersum "))] == [3, 2]
     day = hypersum.open(store).day(FOLLOWED)
     own = day.hunt(home="10.0.0.0/8", known=folder / "known.csv", watch=folder / "feed.txt")
     assert [f.id for f in own] == [f["id"] for f in found]
@@ -272,7 +271,7 @@ def test_the_console_reads_changed_files(folder, tmp_path):
 
     def kinds():
         answer = console.answer(console.access.own_token, "findings", {"day": FOLLOWED})
-        return sorted(one["kind"] for one in json.loads(answer)["found"])
+        return sorted(one["kind"] for one in json.loads(answer)["found"] if one["kind"] != "largest")
 
     assert kinds() == ["contact"] * 3 + ["flood"]
     rewrite(folder / "feed.txt", "198.51.100.1\n")
@@ -300,6 +299,7 @@ def test_the_console_takes_the_same_files(folder):
         (b"10.0.0.1,scan", "row 1: '10.0.0.1' is no kind"),
         (b"scan,10.0.0.1,2027-01-01", "a scan has no peer"),
         (b"scan,10.0.0.1,,1/2/27", "not a date"),
+        (b"contact,192.0.2.0/24,inbound", "a contact is never inbound"),
         (b"scan,printer", "not an address"),
         ("scan,10.0.0.1".encode("utf-16"), "not CSV in UTF-8"),
     ],

@@ -42,8 +42,8 @@ def test_a_few_sources_are_a_flood_though_their_victim_answers_with_more(days, s
     bots = (40 << 24) + 65537 * np.arange(sources)
     store = on_the_last_day({9: [cells(bots, "10.1.1.80", 3000), cells("10.1.1.80", bots, answers)]}, days)
     (found,) = news(store, site=HOME)
-    assert (found.kind, found.address, found.direction) == ("flood", "10.1.1.80", "inbound")
-    assert found.why.endswith(f"{sources} sources, and it sent {sources * answers:,}") == (answers > 3000)
+    assert (found.kind, found.address, found.direction) == ("flood", "10.1.1.80", None)
+    assert (f"{sources} sources, and it sent {sources * answers:,}" in found.why) == (answers > 3000)
 
 
 def test_uploads_that_are_only_acknowledged_are_no_flood():
@@ -60,20 +60,20 @@ def test_a_host_s_scans_of_the_internet_and_of_its_neighbours_are_two(tmp_path, 
     talks = {3: [cells("10.2.0.1", (40 << 24) + 4099 * np.arange(outside), 1)]}
     talks.setdefault(hour, []).append(cells("10.2.0.1", ip("10.30.0.0") + np.arange(inside), 1))
     found = news(store := on_the_last_day(talks, days), site=HOME)
-    assert sorted((f.kind, f.direction, f.hours, f.value) for f in found) == [
-        ("scan", "internal", [hour], inside),
-        ("scan", "outbound", [3], outside),
-    ]
-    assert len({f.id for f in found}) == 2
-    (tmp_path / "known").write_text("scan,10.2.0.1,internal")
-    site = Site(HOME.home, Known.read(tmp_path / "known"))
-    assert [f.direction for f in news(store, site=site)] == ["outbound"]
+    assert {f.direction: (f.kind, f.hours, f.value) for f in found} == {
+        "internal": ("scan", [hour], inside),
+        None: ("scan", [3], outside),
+    }
+    assert len({f.id for f in found}) == len(found) == 2
+    for dismissed, left in ("internal", outside), ("outbound", inside):
+        (tmp_path / "known").write_text(f"scan,10.2.0.1,{dismissed}")
+        assert [f.value for f in news(store, site=Site(HOME.home, Known.read(tmp_path / "known")))] == [left]
 
 
 def test_a_scan_of_random_addresses_is_one_though_a_few_lie_inside():
     targets = np.random.default_rng(1).integers(2**32, size=40_000)
     (found,) = news(on_the_last_day({3: [cells("10.2.0.1", targets, 1)]}), site=HOME)
-    assert found.direction == "outbound"
+    assert (found.kind, found.direction) == ("scan", None)
 
 
 def test_a_carpet_s_many_hosts_crowd_out_no_weaker_flood():
@@ -114,11 +114,11 @@ def test_a_listed_address_that_many_hosts_call_ranks_first_and_every_host_that_i
     talks += cells("192.0.2.2", hosts, 3), cells(hosts[:5], "192.0.2.2", 5)  # A scanner, and a few answers.
     talks += cells("192.0.2.3", hosts[:2], 1), cells(hosts[:1], "192.0.2.3", 1)
     found = news(on_the_last_day({9: talks}), site=Site(HOME.home, watch=Addresses.parse(["192.0.2.0/24"])))
-    assert [(f.address, f.peer, f.direction, f.command.split(" --hour")[0][26:]) for f in found] == [
-        ("192.0.2.1", None, "outbound", "--dst 192.0.2.1"),
-        ("192.0.2.2", None, "inbound", "--src 192.0.2.2"),
-        ("192.0.2.3", "10.1.0.1", "inbound", "--dst 192.0.2.3 --src 10.1.0.1"),
-        ("192.0.2.3", "10.1.0.2", "inbound", "--dst 10.1.0.2 --src 192.0.2.3"),
+    assert [(f.address, f.peer, f.command.split(" --hour")[0][26:]) for f in found] == [
+        ("192.0.2.1", None, "--either 192.0.2.1"),
+        ("192.0.2.2", None, "--either 192.0.2.2"),
+        ("192.0.2.3", "10.1.0.1", "--src 10.1.0.1,192.0.2.3 --dst 10.1.0.1,192.0.2.3"),
+        ("192.0.2.3", "10.1.0.2", "--src 192.0.2.3,10.1.0.2 --dst 192.0.2.3,10.1.0.2"),
     ]
 
 
@@ -160,6 +160,6 @@ def test_a_note_names_the_hours_that_no_like_day_has():
 
 def test_python_warns_of_what_it_lacks(tmp_path):
     day = hypersum.open(publish(tmp_path, USUAL)).day(DAY)
-    with pytest.warns(UserWarning, match="without --home|earlier days to tell") as caught:
+    with pytest.warns(UserWarning, match="without --home|no earlier day") as caught:
         day.hunt(0)
     assert len(caught) == 2

@@ -177,7 +177,7 @@ def test_a_finding_of_a_superseded_version_names_it_in_its_command(tmp_path):
     )
     day = hypersum.open(store).day(DAY)
     build([write_captures(tmp_path / "late", {(DAY, 13): {LATE: 7}}, "west")], store, jobs=1)
-    with pytest.warns(UserWarning, match="earlier days"):
+    with pytest.warns(UserWarning, match="no earlier day"):
         found = day.hunt(home="10.0.0.0/8")
     assert ["--version 1" in one.command for one in found if one.kind == "scan"] == [True]
 

@@ -14,6 +14,7 @@ from msgspec.structs import astuple, replace
 
 from hypersum.cli.common import (
     Json,
+    found_nothing,
     note,
     print_json,
     print_json_list,
@@ -46,7 +47,7 @@ if TYPE_CHECKING:
 _SET = "ADDRESS|PREFIX|@FILE"
 Home = Annotated[
     list[str] | None,
-    typer.Option(metavar=_SET, help="The site's own addresses, which give findings a direction."),
+    typer.Option(metavar=_SET, help="The site's own addresses, which tell inside from outside."),
 ]
 KnownFile = Annotated[
     Path | None, typer.Option(metavar="FILE", help="Findings to dismiss, as rows of kind,address,peer,until.")
@@ -90,6 +91,8 @@ def host(
         if peers:
             print()
             print_rows(peers, (title, "packets"), names, as_json=False)
+    if not (found.total.sent or found.total.received):
+        found_nothing()
 
 
 @selects()
@@ -226,7 +229,9 @@ def hunt(
                 on_lack=once,
             )
         else:
-            found = look(view, site=files.site, on_note=note, on_lack=note, on_baseline=note)
+            found = look(
+                view, site=files.site, lists_largest=True, on_note=note, on_lack=note, on_baseline=note
+            )
         return list(names.added_to([replace(each, command=each.command + ending) for each in found]))
 
     if follow:
@@ -242,7 +247,11 @@ def hunt(
         )
         return
     view = choice.open(narrow=lambda whole, taps: search.of_taps(whole, taps, days))
-    (print_json if as_json else _print_findings)(findings(view))
+    if not (listed := findings(view)):
+        found_nothing(as_json=as_json)
+    (print_json if as_json else _print_findings)(listed)
+    if not (listed or as_json):
+        note(search.no_findings(view))
 
 
 def _print_findings(findings: list[dict[str, Any]]) -> None:
@@ -262,12 +271,9 @@ def _print_findings(findings: list[dict[str, Any]]) -> None:
         print("  ", printable(found["why"] + peer))
         if found["sent_bytes"] is not None:
             sizes = f"{found['sent_bytes']:,} bytes and received {found['received_bytes']:,}"
-            print(
-                f"   in those hours it sent {sizes}; that day, mostly {', '.join(found['services']) or '-'}"
-            )
+            services = ", ".join(found["services"]) or "-"
+            print(f"   in those hours it sent {sizes}; its busiest services that day: {services}")
         print("  ", printable(found["command"]))
-    if not findings:
-        note("nothing stands out")
 
 
 def _state_file(identity: object, more: object) -> Path:

@@ -186,6 +186,7 @@ class Day(Assoc):
             baseline_days,
             site=site,
             recurring=recurring,
+            lists_largest=True,
             on_note=notes.append,
             on_lack=notes.append,
         )

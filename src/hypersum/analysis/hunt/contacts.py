@@ -8,7 +8,7 @@ import numpy as np
 
 from hypersum.analysis.addresses import Addresses, Words, packed, words_of
 from hypersum.analysis.hunt.events import MAX_EVENTS, hours_of
-from hypersum.analysis.hunt.findings import Finding, Writer, direction_of, finding_id
+from hypersum.analysis.hunt.findings import Finding, Writer, between_sides, finding_id
 from hypersum.analysis.hunt.history import Note, between, look_up
 from hypersum.analysis.notation import address_text
 from hypersum.analysis.reductions import Take, Tally
@@ -17,12 +17,12 @@ from hypersum.analysis.selection import Lengths
 from hypersum.matrix.keys import Section, addressed_sections
 
 FEW_PEERS = 10  # A listed address with more is one finding, and not one for each of them.
-ANSWER_PACKETS = 2  # A host that sends no more, and no more than it got, has only answered a knock.
+ANSWER_PACKETS = 2  # A host that sends no more, and no more than it got, may only have answered a knock.
 
 
 class Contact(NamedTuple):
     finding: Finding
-    is_called: bool  # Somebody sought the listed address out.
+    is_talk: bool  # The listed address got more than the answers to a knock, whichever end called.
 
 
 def contacts(writer: Writer, feed: Addresses, on_note: Note) -> Iterator[Contact]:
@@ -47,9 +47,9 @@ def _of_family(writer: Writer, section: Section, listed: Words) -> Iterator[Cont
     history, name = writer.history, writer.history.name()
     layers = [*history.hours, history.views[0]]
     sent, received = (look_up(layers, own, listed, Lengths()) for own in (section, section.transposed))
-    callers = received.degree[:, -1]
-    all_peers = np.maximum(callers, sent.degree[:, -1])
-    has_few = (callers > 0) & (all_peers <= FEW_PEERS)
+    sources = received.degree[:, -1]
+    all_peers = np.maximum(sources, sent.degree[:, -1])
+    has_few = (sources > 0) & (all_peers <= FEW_PEERS)
     few = Addresses.covering([(listed[has_few],) * 2])
     links: dict[tuple[bytes, bytes], Words] = {}  # Packets by direction and hour.
     for way, own in enumerate((section.transposed, section)):
@@ -67,12 +67,11 @@ def _of_family(writer: Writer, section: Section, listed: Words) -> Iterator[Cont
     def contact(address: bytes, peer: bytes | None, peers: int, packets: Words, why: str) -> Contact:
         text, peer_text = address_text(address), address_text(peer) if peer else None
         hours, (to_it, from_it) = hours_of(packets.sum(axis=0) > 0), packets.sum(axis=1).tolist()
-        is_called = to_it > min(from_it, ANSWER_PACKETS * peers)
-        sides = is_inside(address), not peer or is_inside(peer)
-        own, other = ("dst", "src") if is_called or (peer and to_it) else ("src", "dst")
+        is_talk = to_it > min(from_it, ANSWER_PACKETS * peers)
+        own, other = ("dst", "src") if is_talk or (peer and to_it) else ("src", "dst")
         ends = dict(sorted([(own, text), *([(other, peer_text)] if peer_text else [])], reverse=True))
         finding = Finding(
-            id=finding_id(name, "contact", text, peer_text or "", "called" * is_called),
+            id=finding_id(name, "contact", text, peer_text or "", "called" * is_talk),  # As released.
             kind="contact",
             address=text,
             peer=peer_text,
@@ -80,12 +79,14 @@ def _of_family(writer: Writer, section: Section, listed: Words) -> Iterator[Cont
             value=to_it + from_it,
             baseline=0,
             why=f"is on the watch list, and {why}",
-            command=writer.drill(hours, **ends),
+            command=writer.drill_both_ways(hours, **ends),
             day=name,
             score=round(log10(1 + to_it), 2),
-            direction=direction_of(*sides[:: -1 if is_called else 1]) if writer.has_home else None,
+            direction=between_sides(is_inside(address), is_inside(peer))
+            if writer.has_home and peer
+            else None,
         )
-        return Contact(finding, is_called)
+        return Contact(finding, is_talk)
 
     for (address, peer), packets in links.items():
         to_it, from_it = packets.sum(axis=1).tolist()
@@ -93,6 +94,6 @@ def _of_family(writer: Writer, section: Section, listed: Words) -> Iterator[Cont
         yield contact(address, peer, 1, packets, f"{why}, to which it sent {from_it:,}")
     for at in np.flatnonzero(~has_few).tolist():
         why = f"sent {sent.packets[at, -1]:,} packets to {sent.degree[at, -1]:,} hosts, and got "
-        why += f"{received.packets[at, -1]:,} from {callers[at]:,}" if callers[at] else "none"
+        why += f"{received.packets[at, -1]:,} from {sources[at]:,}" if sources[at] else "none"
         packets = np.stack([received.packets[at, :-1], sent.packets[at, :-1]])
         yield contact(packed(listed[at]), None, int(all_peers[at]), packets, why)

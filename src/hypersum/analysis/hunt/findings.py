@@ -8,6 +8,7 @@ from math import log10
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from hypersum.analysis.hunt.events import Event
 from hypersum.analysis.hunt.history import History
@@ -15,7 +16,7 @@ from hypersum.analysis.notation import MAPPED, ONLY_IPV6, address_text, parse_ra
 from hypersum.analysis.times import hours_text
 from hypersum.periods import HOURS, WHOLE_DAY
 
-Kind = Literal["scan", "flood", "transfer", "beacon", "change", "quiet-tap", "contact"]
+Kind = Literal["scan", "flood", "transfer", "beacon", "change", "quiet-tap", "contact", "largest"]
 Direction = Literal["inbound", "outbound", "internal", "external"]
 
 PROBE_PACKETS = 2.5  # A subnet that sends more on each link is at work, and not scanning.
@@ -34,7 +35,7 @@ class Finding(Struct, frozen=True, kw_only=True):
     score: float  # Orders of magnitude by which it stands out.
     recurring: bool = False  # Earlier days had the like, from this address or from others.
     peer: str | None = None  # The other end of a beacon, a transfer or a contact.
-    direction: Direction | None = None  # Of the packets that began it, if the site's addresses are known.
+    direction: Direction | None = None  # With the site's addresses, and never who called: see `as_told`.
     since: str | None = None  # The earlier day on which it began.
     # Only a hunt's first findings have the rest, and only if their days already do: see `volumes.py`.
     sent_bytes: int | None = None
@@ -60,9 +61,25 @@ def kind_of(event: Event) -> Kind:
 
 
 def direction_of(is_from_inside: bool, is_to_inside: bool) -> Direction:
+    """Return the way that some packets went. It doesn't say which end called, since they may be replies."""
     if is_from_inside:
         return "internal" if is_to_inside else "outbound"
     return "inbound" if is_to_inside else "external"
+
+
+def between_sides(is_inside: bool, is_peer_inside: bool) -> Direction | None:
+    """Return the direction of packets that went both ways, if their ends share a side."""
+    return direction_of(is_inside, is_inside) if is_inside == is_peer_inside else None
+
+
+def as_told(finding: Finding) -> Finding:
+    """Drop a direction that readers would take for who called. Only `--known` goes by it.
+
+    What stays is the way of a transfer's bulk, and the side that two ends are known to share.
+    """
+    holds = finding.kind == "transfer" or finding.direction == "internal"
+    holds |= finding.direction == "external" and finding.peer is not None
+    return finding if holds else replace(finding, direction=None)
 
 
 def finding_id(*names: str) -> str:
@@ -80,6 +97,11 @@ def first_id_of(name: str) -> str:
 
 def command(*words: str) -> str:
     return shlex.join(["hypersum", *words])
+
+
+def _exact(address: str) -> str:
+    """Write it for an option. A mapped address would otherwise select its IPv4 form too."""
+    return address + ONLY_IPV6 * parse_range(address)[0].startswith(MAPPED)
 
 
 @dataclass(frozen=True)
@@ -101,9 +123,15 @@ class Writer:
             ends, identity = {"src": address, "dst": peer}, [address, peer]
         elif kind == "change":
             identity = ["to" if event.by_destination else "from", address]
+        direction = (between_sides if event.manner == "two-way" else direction_of)(*sides)
+        # A silence has few packets to show in its own hours.
+        hours = () if event.rule in ("silence", "beacon") else event.hours
+        is_exchange = kind == "beacon" or event.manner == "two-way"
         why = self._why(event, peer)
         if event.answers:
             why += f"; they came from {event.links:,} sources, and it sent {event.answers:,}"
+        if kind in ("scan", "flood", "beacon"):
+            why += "; these packets may be calls or replies"
         if event.run:
             why += f"; it began on {name(event.run)}"
         if not is_news:
@@ -119,12 +147,11 @@ class Writer:
             value=event.value - event.busiest[0],
             baseline=event.usual - event.busiest[1],
             why=why,
-            # A silence has few packets to show in its own hours.
-            command=self.drill(() if event.rule in ("silence", "beacon") else event.hours, **ends),
+            command=(self.drill_both_ways if is_exchange else self.drill)(hours, **ends),
             day=name(),
             score=round(log10(1 + event.score), 2),
             recurring=not is_news,
-            direction=direction_of(*sides) if self.has_home and kind != "change" else None,
+            direction=direction if self.has_home and kind != "change" else None,
             since=name(event.run) if event.run else None,
         )
 
@@ -155,7 +182,7 @@ class Writer:
             did = (
                 f"heard from {value:,} {new}sources"
                 if event.by_destination
-                else f"reached {value:,} {new}destinations"
+                else f"sent to {value:,} {new}destinations"
             )
         did += " besides its busiest host's" * any(event.busiest)
         if event.rule == "thin":
@@ -178,13 +205,23 @@ class Writer:
     def drill(self, hours: Sequence[int], **ends: str) -> str:
         """Return the command that lists the hosts, ports and bytes at these ends."""
         words = list(self.options)
-        for end, address in ends.items():
-            address += ONLY_IPV6 * parse_range(address)[0].startswith(MAPPED)
+        for end, address in zip(ends, map(_exact, ends.values()), strict=True):
             # A repeated option would widen the selection. A single host lies within what it selected before.
             while "/" not in address and f"--{end}" in words:
                 del words[(at := words.index(f"--{end}")) : at + 2]
             free = [option for option in (f"--{end}", "--either") if option not in words]
             words = [*free[:1], *[address][: len(free)], *words]
+        return self._command(words, hours, [*ends])
+
+    def drill_both_ways(self, hours: Sequence[int], **ends: str) -> str:
+        """Like `drill`, with the packets that came back. The end that was called has them on one port."""
+        if not {"--src", "--dst", "--either"}.isdisjoint(self.options):  # Those may select one way alone.
+            return self.drill(hours, **ends)
+        both = ",".join(map(_exact, ends.values()))
+        words = ["--src", both, "--dst", both] if len(ends) > 1 else ["--either", both]
+        return self._command([*words, *self.options], hours, ["src", "dst"])
+
+    def _command(self, words: Sequence[str], hours: Sequence[int], ends: Sequence[str]) -> str:
         when = ["--hour", hours_text(hours)] if 0 < len(hours) < len(HOURS) else []
         by = ",".join([*ends, "proto", "dport"])
         return command("drill", self.history.name(), *words, *when, "--by", by, "-n", "20")

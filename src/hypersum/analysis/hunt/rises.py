@@ -129,7 +129,8 @@ def stretches_of(
         hours = busy or hours_of(sizes > 0)
         yield Stretch(hours, WHOLE_DAY, own[:, WHOLE_DAY], lowest[:, WHOLE_DAY], scores[WHOLE_DAY])
         return
-    for hours in *alone, *filter(stands_out, [rest]):
+    # The ordinary hours alone may top a short earlier day, so `rest` can stand out with no packet in it.
+    for hours in [*alone, rest] if sizes[list(rest)].any() and stands_out(rest) else alone:
         now, before = (np.minimum(c[:, WHOLE_DAY], c[:, list(hours)].sum(axis=1)) for c in (own, lowest))
         score = (with_ordinary(hours) - high) / unit
         yield Stretch(tuple(hour for hour in hours if hour in busy) or hours, WHOLE_DAY, now, before, score)

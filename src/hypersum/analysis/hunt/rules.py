@@ -52,7 +52,6 @@ CARPET_HOSTS, CARPET_LINKS = 16, 3  # The links are for each host, where a sweep
 CARPET_BESIDE_HOSTS = 128
 SHARED_TIMES = 4  # No host has a quarter of a carpet, or 4 times its share of what a prefix does.
 BURST_HOURS = 6  # A daily rise that lasts longer is a working day, and not worth listing.
-THIN_PEERS, THIN_PACKETS = 1000, 1.6  # At 2 packets each, busy servers with short exchanges stand out.
 ROAMING_SHARE = 0.98  # Of a scanner's peers, which it meets only once.
 
 
@@ -316,14 +315,13 @@ class _Rows:
                 yield self._event(rule, day, at, hours, WHOLE_DAY, value, before, score[at], manner, **more)
 
     def thin(self) -> Iterator[Event]:
-        """Many peers with a packet or two each, or always other ones. It needs no history to stand out."""
+        """Always other peers, or many inside ones, with a few packets each. It needs no history."""
         packets, peers = self._table.counts[TOTALS]
-        least = np.array([[THIN_PEERS]] * len(HOURS) + [[DAY_TIMES * THIN_PEERS]])
-        marks = (peers[0] >= least) & (packets[0] < THIN_PACKETS * peers[0])
+        marks = np.zeros(peers[0].shape, bool)
         is_wide, all_day = peers[0, :WHOLE_DAY] >= MIN_PEERS, peers[0, WHOLE_DAY]
         is_light = packets[0, WHOLE_DAY] <= PROBE_PACKETS * all_day
         never_twice = all_day >= ROAMING_SHARE * peers[0, :WHOLE_DAY].sum(axis=0)
-        marks[:WHOLE_DAY] |= is_wide & (is_light & never_twice & (is_wide.sum(axis=0) > BURST_HOURS))
+        marks[:WHOLE_DAY] = is_wide & (is_light & never_twice & (is_wide.sum(axis=0) > BURST_HOURS))
         if (has_history := len(self._days) > 1) and not self._section.by_destination:
             new = self._table.new[New.PEERS]
             is_roaming = (new[0] >= ROAMING_SHARE * all_day) & ((new > 0).sum(axis=0) > 2)

@@ -5,7 +5,7 @@ journal/hunt-rules.md states each rule.
 
 import re
 from collections import Counter
-from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import date
@@ -26,10 +26,11 @@ from hypersum.analysis.hunt.events import (
     Frame,
     near,
 )
-from hypersum.analysis.hunt.findings import Finding, Writer, first_id_of, kind_of, numbered
+from hypersum.analysis.hunt.findings import Finding, Writer, as_told, first_id_of, kind_of, numbered
 from hypersum.analysis.hunt.glance import URGENT, Lookout
 from hypersum.analysis.hunt.history import History, Note, calendar
 from hypersum.analysis.hunt.incidents import causes, one_each
+from hypersum.analysis.hunt.largest import largest
 from hypersum.analysis.hunt.ordinary import FULL_SHARE, day_growth, ordinary_hours
 from hypersum.analysis.hunt.site import Site
 from hypersum.analysis.hunt.stretches import in_stretches
@@ -49,12 +50,12 @@ from hypersum.plan.manifest import Manifest
 MAX_FINDINGS = 200  # Of each kind and address family, among the new and among the recurring.
 MAX_FOLLOWED = 2000  # A new finding must not rank below a list's worth that were reported long ago.
 FIRST_EVENTS = 3 * MAX_FINDINGS  # Of each class. More are asked for only if the list has room for them.
-MAX_BASELINE_DAYS = 366
+BASELINE_DAYS, MAX_BASELINE_DAYS = 7, 366
 MAX_WRITTEN = 200  # Ranges of a set that is written out in each command.
 ARRIVAL_S = 900  # What an hour's last files get to arrive, before their absence means anything.
 
 # Findings rank by tier, and then by score.
-CALLED, NEW, MAY_BE_HABIT, KNOCKING, RECURRING = range(5)
+TALKED, NEW, MAY_BE_HABIT, KNOCKING, LARGEST, RECURRING = range(6)
 Ranked = tuple[int, Finding]
 
 
@@ -78,12 +79,27 @@ def _baseline(day: str, published: Iterable[str], days: int) -> list[str]:
     return [old for old in published if 0 < (date.fromisoformat(day) - date.fromisoformat(old)).days <= days]
 
 
+def days_before(days: Collection[str]) -> set[str]:
+    """Return the other days that a hunt of these reads, if they are published, with its default baseline."""
+    ages = range(1, BASELINE_DAYS + 1)
+    return {day_of(start_s(day) // 3600 - len(HOURS) * age) for day in days for age in ages}.difference(days)
+
+
+def no_findings(view: View) -> str:
+    """Return what to say of an empty list. It never calls a time quiet, least of all one that is missing."""
+    if view.warnings():
+        return "no findings in the packets that are there, but some may be missing: see the caveats above"
+    return "no findings so far" if any(map(view.is_unfinished, view.manifests)) else "no findings"
+
+
 def hunt(
     view: View,
-    baseline_days: int = 7,
+    baseline_days: int = BASELINE_DAYS,
     *,
     site: Site | None = None,
     recurring: bool = True,
+    lists_largest: bool = False,
+    names_versions: bool = False,
     most: int = MAX_FINDINGS,
     narrowed: Sequence[str] | None = None,
     lookout: Lookout | None = None,
@@ -94,24 +110,29 @@ def hunt(
 ) -> list[Finding]:
     """Return the findings that touch the view's hours, most notable first.
 
-    Without `recurring`, those that are no news are only counted. The findings' commands repeat the
-    view's taps and filter, for which `narrowed` may give the words. `on_note` is told why findings may
-    be missing or wrong, `on_lack` what would make them better, and `on_baseline` what was compared
-    and what was left out. A follower gives each hunt the same `lookout`, and may then ask for a glance.
+    Without `recurring`, those that are no news are only counted. With `lists_largest`, a day that has no
+    earlier one also gets its widest and heaviest hosts. Earlier days that the view has already looked up
+    are taken as it found them, even as missing.
+
+    The findings' commands repeat the view's taps and filter, for which `narrowed` may give the words.
+    They name a version that is superseded, or with `names_versions` any.
+
+    `on_note` is told why findings may be missing or wrong, `on_lack` what would make them better, and
+    `on_baseline` what was compared and what was left out. A follower gives each hunt the same `lookout`,
+    and may then ask for a glance.
     """
     view.require_all_links("a hunt can't be run")
     chosen, on_note, site = view.selection, cache(on_note), site or Site()  # Each note once.
     narrowed = _options_of(view.selection.filter, on_note) if narrowed is None else narrowed
     view = view.where(hours=tuple(HOURS), cut=(), rollup=Rollup(), min_packets=1)
     newest = {info.day: info.version for info in view.source.days()}
-    published = sorted(newest.keys() - {caveat.day for caveat in view.skipped})
+    published = sorted(day for day in {*newest, *view.found} if _is_published(view, day, newest))
     found: dict[str, Ranked] = {}
     opened = view  # Each baseline is opened beside the last, so that all have the same versions.
     for day in sorted(view.selection.days):
         hours, notes = set(chosen.hours_of(day)), (on_note, cache(on_lack), cache(on_baseline))
-        search = _Search(
-            site, hours, recurring and not is_glance, most, lookout or Lookout(), is_glance, *notes
-        )
+        lists = recurring and not is_glance, lists_largest
+        search = _Search(site, hours, *lists, most, lookout or Lookout(), is_glance, *notes)
         earlier = _baseline(day, published, baseline_days)
         if len(earlier) > MAX_EARLIER_DAYS:
             on_note(f"only the latest {MAX_EARLIER_DAYS} earlier days are compared")
@@ -129,7 +150,8 @@ def hunt(
             on_note(unpublished if caveat.kind in ("so_far", "unfinished") else caveat.text)
         lasting = _last_ids(found.values())
         own = view.where(days=(day,))  # A command fails if it names a tap that its day lacks.
-        if not chosen.so_far and (version := own.whole(day).version) < newest.get(day, 0):
+        version = own.whole(day).version
+        if not chosen.so_far and (names_versions or version < newest.get(day, 0)):
             own = own.where(version=version or None)
         taps = [word for tap in view.selection.taps if tap in own.known_taps for word in ("--tap", tap)]
         for tier, finding in search.day(
@@ -146,8 +168,15 @@ def hunt(
         if listed is not None and not listed.count():
             on_note(f"{name}: the list has no address")
     if site.home is None:
-        on_lack("without --home, findings have no direction, and only private addresses count as inside")
+        on_lack("without --home, only private addresses count as inside")
     return with_volumes(view, [finding for _, finding in sorted(found.values(), key=_rank)])
+
+
+def _is_published(view: View, day: str, listed: Collection[str]) -> bool:
+    """Go by what the view has found of a day, if it has looked, and else by the store's list."""
+    if (found := view.found.get(day)) is None:
+        return day in listed
+    return isinstance(found, Manifest) and (day in listed or found.version > 0)
 
 
 def _options_of(by: Filter, on_note: Note) -> list[str]:
@@ -164,7 +193,8 @@ def _options_of(by: Filter, on_note: Note) -> list[str]:
 
 
 def _rank(ranked: Ranked) -> tuple[int, float, str]:
-    return ranked[0], -ranked[1].score, ranked[1].id
+    tier, finding = ranked
+    return tier, -finding.score, "" if tier == LARGEST else finding.id  # Those keep the order of their lists.
 
 
 def _in_order(found: Iterable[Ranked]) -> Iterator[Ranked]:
@@ -198,6 +228,7 @@ class _Search:
     site: Site
     hours: set[int]
     lists_recurring: bool
+    lists_largest: bool
     most: int
     lookout: Lookout
     is_glance: bool
@@ -222,14 +253,10 @@ class _Search:
                 summed[finding.kind] += 1
             elif listed[key := (finding.kind, finding.recurring, ":" in finding.address)] < self.most:
                 listed[key] += 1
-                kept.append((tier, finding))
+                kept.append((tier, as_told(finding)))
             else:
                 self._say_cut(day)
-        if (
-            self.has_more
-            and most_events < MAX_EVENTS
-            and sum(tier < RECURRING for tier, _ in kept) < self.most
-        ):
+        if self.has_more and most_events < MAX_EVENTS and sum(tier < LARGEST for tier, _ in kept) < self.most:
             return self.day(view, past, narrowed, MAX_EVENTS)
         if self.has_more:
             self._say_cut(day)
@@ -287,10 +314,14 @@ class _Search:
             self._say_unlike(day, frame)
         history = History([view, *(past.where(days=(old,)) for old in earlier)], frame)
         writer = Writer(history, [*options, *narrowed])
-        yield from _in_order(self._incidents(writer, quiet))
+        yield from (incidents := list(_in_order(self._incidents(writer, quiet))))
         if self.site.watch and not self.is_glance:
-            for finding, is_called in contacts(writer, self.site.watch, self.on_note):
-                yield CALLED if is_called else KNOCKING, finding
+            for finding, is_talk in contacts(writer, self.site.watch, self.on_note):
+                yield TALKED if is_talk else KNOCKING, finding
+        if self.lists_largest and not earlier:
+            during = [one for _, one in incidents if not self.hours.isdisjoint(one.hours)]
+            named = {end for one in during for end in (one.address, one.peer)}
+            yield from ((LARGEST, one) for one in largest(writer, self.hours) if one.address not in named)
 
     def _incidents(self, writer: Writer, quiet: Sequence[Finding]) -> Iterator[Ranked]:
         """A `quiet` tap explains whatever fell silent with it."""
@@ -354,9 +385,10 @@ class _Search:
         if small:
             names = ", ".join(sorted(small))
             self.on_lack(f"{day}: {names} had under 1/{FULL_SHARE} of its traffic, too little for a baseline")
-        if len(earlier) < MIN_DAYS:
-            lacking = "what is common here" if earlier else "what is new from what is a habit"
-            self.on_lack(f"{day}: it takes {MIN_DAYS if earlier else 'some'} earlier days to tell {lacking}")
+        if not earlier:
+            self.on_lack(f"{day}: there is no earlier day to compare with, so what is new can't be told")
+        elif len(earlier) < MIN_DAYS:
+            self.on_lack(f"{day}: it takes {MIN_DAYS} earlier days to tell what is common here")
 
     def _say_unlike(self, day: str, frame: Frame) -> None:
         """Name the kind of day, or the hours, that no earlier day can speak for."""

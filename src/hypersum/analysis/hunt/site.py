@@ -85,6 +85,10 @@ def _dismissal(kind: str, address: str, peer: str, until: str) -> Dismissal:
             f"{kind[:80]!r} is no kind of finding: write {','.join(COLUMNS)}, with one of {kinds}"
         )
     direction = peer.lower() if peer.lower() in get_args(Direction) else None
+    if kind == "contact" and direction in ("inbound", "outbound"):
+        raise HypersumError(
+            f"a contact is never {direction}, since packets don't show who called: name its peer, or none"
+        )
     if peer and not direction and kind not in ("transfer", "beacon", "contact"):
         raise HypersumError(
             f"a {kind} has no peer: the third column may hold a direction, and the fourth a date"

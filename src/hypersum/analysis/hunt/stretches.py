@@ -17,8 +17,8 @@ from hypersum.analysis.hunt.events import HOUR_RATIO, PEER_RULES, Event, apart, 
 from hypersum.analysis.hunt.history import History, between, look_up, section_of
 from hypersum.analysis.hunt.meetings import INSIDE, PROBED, Meet, Meetings
 from hypersum.analysis.hunt.replies import hours_of_replies
-from hypersum.analysis.hunt.rises import DAY_TIMES, is_rise
-from hypersum.analysis.hunt.rules import BURST_HOURS, MIN_PEERS, THIN_PEERS, least_new
+from hypersum.analysis.hunt.rises import is_rise
+from hypersum.analysis.hunt.rules import BURST_HOURS, MIN_PEERS, least_new
 from hypersum.analysis.rows import Rows, run_starts
 from hypersum.analysis.selection import Lengths
 from hypersum.analysis.threads import each
@@ -111,9 +111,7 @@ def _cut(
         yield from [event] * (not peers.count(HOURS))
         return
     total, usual, unit = peers.count(own_hours), event.usual // event.days, event.excess / event.score
-    least = least_new(event.rule, event.by_destination)
-    if event.rule == "thin":
-        least = MIN_PEERS if event.is_sweep else DAY_TIMES * THIN_PEERS
+    least = MIN_PEERS if event.rule == "thin" else least_new(event.rule, event.by_destination)
     # Some peers are new in any hour. A busy one tops their swing, or has half of its share of the rise.
     calm = usual / len(counts) + min(HOUR_RATIO * usual / len(HOURS), (total - usual) / len(counts) / 2)
     busy, around = [hour for hour in counts if counts[hour] > calm], near(bursts)
@@ -153,7 +151,7 @@ def _cut(
     found = [part(hours, peers.count(hours), 0) for hours in alone]
     is_all = len(rest) == len(counts) and total == peers.count(HOURS)
     value = peers.count(rest) + (event.value - peers.count(HOURS)) * bool(event.run or is_all)
-    if is_all or (value >= least and is_rise(with_ordinary(rest), usual, event.low, least / 5)):
+    if is_all or (rest and value >= least and is_rise(with_ordinary(rest), usual, event.low, least / 5)):
         found.append(part(rest, value, event.run))
     # A prefix's busiest host speaks for itself. Its old peers may be those of any hour.
     old = max(event.busiest[0] - max(peers.by_host(HOURS)), 0)
