@@ -48,7 +48,7 @@ def test_the_hunt_leads_from_a_finding_to_its_host(browser, running, visit):
     wait_for(browser, ".figures", "Destinations3,000")
     click(browser, ".bar", "14:00 UTC: 3,000 packets")
     wait_for(browser, ".figures", "Packets3,000")
-    assert f"version=2&hour=14&src={SCANNER}" in browser.current_url
+    assert f"{DAY}:2&hour=14&src={SCANNER}" in browser.current_url
     assert browser.get_log("browser") == []
 
 
@@ -75,7 +75,7 @@ def test_the_map_zooms_and_its_link_can_be_shared(browser, visit):
 
 
 def test_a_link_stays_on_its_version(browser, visit):
-    assert "version=2" in browser.current_url
+    assert browser.current_url.endswith(f",{DAY}:2")
     visit(f"day={DAY}&version=1")
     wait_for(browser, "#version", "version 1")
     wait_for(browser, ".figures", f"Packets{24 * 213 + 3000:,}")

@@ -76,7 +76,10 @@ def test_the_picker_the_badge_and_so_far_follow_the_store(browser, admin, runnin
     assert texts(browser, ".figures dd")[0] == "7"
     admin.publish(MONDAY)
     wait_for(browser, "#version", "version 1")
-    assert (link(browser)["version"], texts(browser, "header option")) == ("1", [MONDAY])
+    assert (link(browser)["version"].split(",")[-1], texts(browser, "header option")) == (
+        f"{MONDAY}:1",
+        [MONDAY],
+    )
     assert "so far" not in texts(browser, "body")[0]
 
     send(admin, MONDAY, 5)

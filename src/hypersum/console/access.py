@@ -14,7 +14,7 @@ from pathlib import Path
 from hypersum.analysis.store import open_source
 from hypersum.client.cluster import Cluster
 from hypersum.errors import Denied, Unavailable
-from hypersum.plan.manifest import DayInfo
+from hypersum.periods import parse_day
 from hypersum.protocol import api
 from hypersum.store.source import Source
 
@@ -30,16 +30,16 @@ class Access:
         self._store = store
         self._own = open_source(store)
         with suppress(Unavailable):  # The pages say so, and wait for the cluster.
-            _published(self._own)  # A store that can't be read fails here, and not in the browser.
+            _tried(self._own)  # A store that can't be read fails here, and not in the browser.
         self._guest = lru_cache(MAX_READERS)(self._connect)
 
-    def admit(self, token: str) -> tuple[Source, list[DayInfo]]:
-        """Return the store as this token sees it, and its published days. Fails promptly in an outage."""
+    def admit(self, token: str) -> Source:
+        """Return the store as this token sees it. Fails promptly in an outage."""
         if not re.fullmatch(r"[ -~]{1,256}", token):
             raise Denied("a token is needed: open the link that `hypersum console` printed, or enter one")
         if hmac.compare_digest(token, self.own_token):
             try:
-                return self._own, _published(self._own)
+                return _tried(self._own)
             except Denied as error:
                 raise Denied(f"{OWN_REFUSED}: {error}") from None
         if token.startswith(OWN_PREFIX):
@@ -48,17 +48,22 @@ class Access:
             )
         if not isinstance(self._own, Cluster):
             raise Denied("the token is wrong: open the link that `hypersum console` printed")
-        return (guest := self._guest(token)), _published(guest)
+        return _tried(self._guest(token))
 
     def _connect(self, token: str) -> Cluster:
         cluster = Cluster(self._store, token=token)
         try:
-            _published(cluster)  # Only a good token takes a place in the cache.
+            _tried(cluster)  # Only a good token takes a place in the cache.
         except BaseException:
             cluster.close()
             raise
         return cluster
 
 
-def _published(source: Source) -> list[DayInfo]:
-    return source.call(api.ListDays(), patience_s=PROMPT_S) if isinstance(source, Cluster) else source.days()
+def _tried(source: Source) -> Source:
+    """Return a store once it has answered. Every request asks, so a cluster is asked about one day only."""
+    if isinstance(source, Cluster):
+        source.call(api.GetDay(parse_day("today")), patience_s=PROMPT_S)
+    else:
+        source.days()
+    return source

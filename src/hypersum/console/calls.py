@@ -9,7 +9,7 @@ _SELECTION |= {"src", "dst", "either", "exclude", "not_src", "not_dst"}
 PARAMETERS = {
     "days": set(),
     "filling": {"day"},
-    "pin": _SELECTION,
+    "pin": _SELECTION | {"with_baseline", "before"},
     "overview": _SELECTION,
     "hourly": _SELECTION,
     "series": _SELECTION | {"each"},

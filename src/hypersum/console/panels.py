@@ -132,12 +132,15 @@ def findings(view: View, query: Query, site: Site | None = None) -> object:
         view,
         site=site,
         recurring=is_set(query, "all"),
+        lists_largest=True,
+        names_versions=bool(query.get("version")),
         on_note=notes.append,
         on_lack=notes.append,
         on_baseline=notes.append,
     )
     spans = [{"hours_text": hours_text(finding.hours)} for finding in found]
-    return {"found": [asdict(one) | span for one, span in zip(found, spans, strict=True)], "notes": notes}
+    answer = {"found": [asdict(one) | span for one, span in zip(found, spans, strict=True)], "notes": notes}
+    return answer if found else answer | {"instead": hunt.no_findings(view)}
 
 
 def one_host(view: View, query: Query) -> object:

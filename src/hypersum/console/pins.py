@@ -1,19 +1,30 @@
 """Opens a call's view on the versions that its link names, and on the snapshots that its page began with.
 
 A pin lists every day that it reads, those of `new_since` too. A single day is a range of one.
+A page with findings also pins their *baseline*: the earlier days that they are compared with.
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
+from dataclasses import replace
 from hashlib import sha256
 
-from hypersum.analysis.caveats import Caveat
+from hypersum.analysis.caveats import Caveat, is_unfinished
+from hypersum.analysis.hunt.search import days_before
 from hypersum.analysis.query.diff import has_same_hours
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.threads import each
 from hypersum.analysis.times import days_text
 from hypersum.analysis.view import Found, View, days_read
-from hypersum.console.query import SO_FAR, Query, in_a_pages_words, selection_of, versions_of
+from hypersum.console.query import (
+    SO_FAR,
+    Query,
+    in_a_pages_words,
+    is_set,
+    list_notes,
+    selection_of,
+    versions_of,
+)
 from hypersum.console.recent import Recent
 from hypersum.errors import NotFound
 from hypersum.periods import HOURS
@@ -33,6 +44,14 @@ class Pins:
     def open(self, source: Source, query: Query) -> View:
         return self._open(source, query, "", selection_of(query), {})
 
+    def with_baseline(self, view: View, query: Query) -> View:
+        """Look up the earlier days that the link names, so that a hunt takes those versions.
+
+        Only findings do so, since the other panels outlive the version of an earlier day.
+        """
+        named = _named(view.source, query.get("version", ""), days_before(view.asked.days))
+        return replace(view, found={**named, **view.found})
+
     def open_against(self, own: View, query: Query) -> View:
         """Open the other side of a comparison. It shares the first's days, unless it names their versions."""
         chosen = selection_of(query, "against_")
@@ -42,10 +61,8 @@ class Pins:
         return self._open(own.source, query, "against_", chosen, {})
 
     def _open(self, source: Source, query: Query, side: str, chosen: Selection, shared: Found) -> View:
-        versions = versions_of(query.get(f"{side}version", ""))
-        days = sorted(days_read(chosen) & versions.keys())
-        named = each(lambda day: _version(source, day, versions[day]), days)
-        newest = View.open(source, chosen, {**dict(zip(days, named, strict=True)), **shared})
+        named = _named(source, query.get(f"{side}version", ""), days_read(chosen))
+        newest = View.open(source, chosen, {**named, **shared})
         pinned: dict[str, Manifest | NotFound] = {}
         for part, wanted in zip(_parts(newest), query.get(f"{side}snapshot", "").split("~"), strict=False):
             pinned |= self._pinned(part, wanted) if wanted else {}
@@ -69,25 +86,33 @@ class Pins:
         self._snapshots.get(name := view_id(view), lambda: view.manifests)
         return name
 
-    def pin(self, view: View, of_lists: list[str]) -> dict[str, object]:
+    def pin(self, view: View, query: Query) -> dict[str, object]:
         """Keep a view's snapshots for its page's panels, and describe it."""
-        chosen, notes = view.asked, view.notes()
+        chosen, notes, of_lists = view.asked, view.notes(), list_notes(query)
+        baseline = _baseline(view, query) if is_set(query, "with_baseline") and not chosen.so_far else {}
+        # The badge says "so far", which is no caveat of a day that is whole.
+        snapshots = [note for note in notes if note.kind == "so_far" and is_unfinished(view.whole(note.day))]
+        doubts = _lines([note for note in notes if note.kind != "so_far"]) + of_lists
         is_range = len(chosen.days) > 1 or chosen.cut
         versions = {day: getattr(found, "version", 0) for day, found in sorted(view.found.items())}
         return {
             "day": chosen.range_text,
             "version": None if is_range else versions[chosen.days[0]],
             "versions": versions,
+            "baseline": baseline,
             "missing": [day for day, found in view.found.items() if isinstance(found, NotFound)],
             "is_filling": any(not one.version for part in _parts(view) for one in part.manifests.values()),
-            "in_link": SO_FAR if chosen.so_far else _versions_text(versions),
+            "in_link": SO_FAR
+            if chosen.so_far
+            else _versions_text(dict(sorted((baseline | versions).items()))),
             "snapshot": "~".join(map(self._keep, _parts(view))),
             "each": ("hour" if len(view.manifests) <= HOURLY_DAYS else "day") if is_range else None,
             "files": sum(manifest.files for manifest in view.manifests.values()),
             "skipped": [caveat.day for caveat in view.skipped],
-            "caveats": _lines(notes) + of_lists,
+            "caveats": doubts + _lines(snapshots),
             # Those that don't name the snapshot, and so hold for the day's earlier ones too.
-            "doubts": _lines([note for note in notes if note.kind != "so_far"]) + of_lists,
+            "doubts": doubts,
+            "remarks": _lines([note for note in notes if not note.is_shortfall]),  # Nothing is missing.
             "other_hours": _lines([note for note in all_hours(view).notes() if note not in notes]),
         }
 
@@ -114,6 +139,19 @@ def view_id(view: View) -> str:
 
 def _parts(view: View) -> list[View]:
     return [view, view.earlier] if view.earlier else [view]
+
+
+def _baseline(view: View, query: Query) -> dict[str, int]:
+    """Return the version of each earlier day: the link's, or else the newest. 0 is a missing day."""
+    versions = {info.day: info.version for info in view.source.days()} | versions_of(query.get("version", ""))
+    return {day: versions.get(day, 0) for day in sorted(days_before(view.asked.days) - view.found.keys())}
+
+
+def _named(source: Source, text: str, days: Set[str]) -> Found:
+    """Look up those of the days to which a link's `version` gives a number."""
+    versions = versions_of(text)
+    named = sorted(days & versions.keys())
+    return dict(zip(named, each(lambda day: _version(source, day, versions[day]), named), strict=True))
 
 
 def _version(source: Source, day: str, version: int) -> Manifest | NotFound:

@@ -11,7 +11,7 @@ from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.lists.reader import AmbiguousList, passed_over
 from hypersum.analysis.notation import ONLY_IPV6, meanings, parse_range, range_text
 from hypersum.analysis.selection import Filter, Selection
-from hypersum.analysis.times import MAX_DAYS, parse_hours, parse_since, parse_time
+from hypersum.analysis.times import MAX_DAYS, Hours, parse_hours, parse_since, parse_time
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.periods import HOURS
 
@@ -23,6 +23,7 @@ _ENDS = "src", "dst", "either", "exclude", "not_src", "not_dst"
 SO_FAR = "so-far"
 _FIELDS = {f"--{name}": name.capitalize() for name in ("from", "to", "hour", "proto", "port", "by")}
 _FIELDS |= {"--so-far": f"version={SO_FAR}", "--skip-missing": "skip_missing=true"}
+_RANGES = "A range is written as 7d, 36h, 2027-01-03..2027-01-05 or 2027-01-04T22..2027-01-05T01"
 _NUMBER = re.compile("[0-9]{1,18}").fullmatch
 
 
@@ -65,8 +66,10 @@ def selection_of(query: Query, side: str = "") -> Selection:
     version = query.get(f"{side}version", "")
     so_far = version == SO_FAR
     sets = [read(query, end, lambda text: Addresses.parse([text])) for end in _ENDS]
-    before = selection_of(query).start if side else None  # As in `diff --against 7d`.
-    days = parse_time(query.get(f"{side}day", ""), so_far=so_far, before=before)
+    # As in `diff --against 7d`. A pin of the other side is told the first side as `before`.
+    first = query if side else {"day": query["before"]} if query.get("before") else None
+    before = selection_of(first).start if first else None
+    days = _days_of(query, f"{side}day", so_far, before)
     read(query, "hour", lambda text: Selection((), parse_hours(text)).during(days))
     read(query, "new_since", lambda text: parse_since(text, (max(days), HOURS[-1])))
     named = versions_of(version).get(min(days)) or None
@@ -79,6 +82,13 @@ def selection_of(query: Query, side: str = "") -> Selection:
         new_since=read(query, "new_since", str),
         skip_missing=is_set(query, "skip_missing"),
     ).during(days)
+
+
+def _days_of(query: Query, field: str, so_far: bool, before: tuple[str, int] | None) -> dict[str, Hours]:
+    try:
+        return parse_time(query.get(field, ""), so_far=so_far, before=before)
+    except HypersumError as error:
+        raise FieldError(field, f"{error}. {_RANGES}") from None
 
 
 def versions_of(text: str) -> dict[str, int]:

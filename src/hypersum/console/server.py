@@ -18,18 +18,20 @@ import msgspec
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
+from hypersum.analysis.hunt.search import days_before
 from hypersum.analysis.hunt.site_files import SiteFiles
 from hypersum.analysis.labels import Labels
 from hypersum.analysis.query.groups import Groups
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
+from hypersum.client.cluster import Cluster
 from hypersum.console.access import OWN_REFUSED, Access
 from hypersum.console.calls import require_known
 from hypersum.console.days import Day, days
 from hypersum.console.filling import FollowedCluster, filling
 from hypersum.console.panels import PANELS, changes, findings, labelled, quantities, ranking, with_caveats
 from hypersum.console.pins import Pins, all_hours, identity, view_id
-from hypersum.console.query import FieldError, Query, in_a_pages_words, is_set, list_notes, read, taps_of
+from hypersum.console.query import FieldError, Query, in_a_pages_words, is_set, read, taps_of
 from hypersum.console.recent import Recent
 from hypersum.errors import Denied, HypersumError
 from hypersum.paths import is_file
@@ -73,10 +75,10 @@ class Console:
         self._of_taps: Recent[tuple[Source, dict[str, Manifest]]] = Recent(KEPT_TAP_SUMS)
 
     def answer(self, token: str, name: str, query: Query) -> bytes:
-        source, published = self.access.admit(token)
+        source = self.access.admit(token)
         require_known(name, query)
         # All who watch share one look at the cluster.
-        moment = (tuple(published), time.monotonic() // LOOK_AGE_S)
+        moment = time.monotonic() // LOOK_AGE_S if isinstance(source, Cluster) else time.monotonic_ns()
 
         def look_at_days() -> list[Day]:
             return self._days.get(moment, lambda: days(source))
@@ -85,14 +87,14 @@ class Console:
             return msgspec.json.encode(look_at_days())
         if name == "filling":
             day = parse_day(query.get("day", ""))
-            return self._fillings.get((day, *moment), lambda: self._filling(day))
+            return self._fillings.get((day, moment), lambda: self._filling(day))
         wholes = [whole := self._pins.open(source, query)]
         wholes += [self._pins.open_against(whole, query)] if name == "changes" else []
         views = [first := self._narrowed(whole, query)]
         views += [self._narrowed(other, query, first) for other in wholes[1:]]
         if name == "pin":  # A snapshot and its caveats are those of all taps, as a page's findings are.
             groups = [path.name for path in self._labels.paths]
-            return msgspec.json.encode(self._pins.pin(whole, list_notes(query)) | {"groups": groups})
+            return msgspec.json.encode(self._pins.pin(whole, query) | {"groups": groups})
 
         def work_out() -> bytes:
             found = (
@@ -102,16 +104,17 @@ class Console:
             )
             return msgspec.json.encode(with_caveats(labelled(found, self._labels), views))
 
-        baseline, edition = [], 0
+        baseline, edition = list[object](), 0
         if name == "findings":  # They depend on earlier days too, and repeat those days' caveats.
-            earlier = [old for old in look_at_days() if old.day <= max(whole.manifests)]
-            baseline = [(old.day, old.version, old.life, old.marks) for old in earlier]
+            earlier = days_before(whole.asked.days)
+            baseline += ((old.day, old.life, old.marks) for old in look_at_days() if old.day in earlier)
+            baseline += (info for info in source.days() if info.day in earlier)  # As of now.
             edition = self._files.current().edition
         key = name, list(map(identity, wholes)), sorted(query.items()), baseline, edition
         return self._answers.get(sha256(repr(key).encode()).digest(), work_out)
 
     def _findings(self, view: View, query: Query) -> object:
-        return findings(view, query, self._files.site)
+        return findings(self._pins.with_baseline(view, query), query, self._files.site)
 
     def _groups_of(self, name: str) -> Groups:
         """Readers name only the console's own files of labels, and a database's field after a colon."""

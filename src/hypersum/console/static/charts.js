@@ -1,6 +1,6 @@
 // Small SVG charts. Every mark has its exact value as a tooltip.
 
-import { empty, exact, h, short, svg, twoDigits } from "./dom.js";
+import { exact, h, short, svg, twoDigits } from "./dom.js";
 
 const RAMP = [[30, 41, 82], [44, 82, 150], [38, 148, 172], [96, 204, 152], [236, 226, 110], [255, 250, 224]];
 
@@ -55,7 +55,6 @@ export function hourBars(values, unit, { link, chosen = () => true, height = 146
 
 // Addresses in each doubling of degree, on logarithmic axes, with the fitted Zipf-Mandelbrot law.
 export function degreePlot({ bins, alpha, delta }, noun) {
-  if (!bins.length) return empty("No addresses.");
   const [left, right, top, bottom] = [40, 250, 10, 172];
   const decades = Math.max(Math.ceil(Math.log10(Math.max(...bins.map((bin) => bin[2])))), 1);
   const x = (degree) => left + 6 + ((right - left - 12) * Math.log2(degree)) / Math.max(bins.length - 1, 1);

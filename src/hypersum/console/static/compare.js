@@ -2,13 +2,14 @@
 
 import { hourBars } from "./charts.js";
 import { card, caveats, empty, exact, h, later, table } from "./dom.js";
+import { field, submitTo, withEdits } from "./filters.js";
 import { dayOptions } from "./frame.js";
 import { headline, hourOptions } from "./hunt.js";
 import { go, href } from "./link.js";
 import { FIRST_ROWS, list } from "./lists.js";
 
 export function compareView(state, pin, other, days) {
-  if (!other) return empty("There is no other day to compare with yet.");
+  if (!other) return [comparedTitle(state, days), empty("There is no other day to compare with yet.")];
   const both = (name) => Promise.all([pin, other].map(({ panel }) => panel(name)));
   const against = Object.fromEntries(Object.entries(other.query).map(([name, value]) => [`against_${name}`, value]));
   const changes = (name, title, only, columns, from = state) => {
@@ -20,13 +21,9 @@ export function compareView(state, pin, other, days) {
       list(from, `${name}-${only === "gone" ? state.day : other.day}`, { src: "src", dst: "dst", ...(scaled ? asScaled(columns) : columns) }, load, first),
     ])));
   };
-  const choose = (event) => go({ ...state, against: event.target.value, against_version: null });
   const swapped = { ...state, day: other.day, version: state.against_version, against: state.day, against_version: state.version };
   return [
-    h("div", { class: "title compared" }, h("h1", {}, state.day), "against",
-      h("select", { "aria-label": "Against", onchange: choose }, dayOptions(days.filter(({ day }) => day !== state.day || day === other.day), other.day)),
-      other.badge,
-      h("a", { class: "button", href: href(swapped) }, "Swap")),
+    comparedTitle(state, days, null, other.badge, h("a", { class: "button", href: href(swapped) }, "Swap")),
     h("div", { class: "sides" },
       card("totals", "Totals", later(both("overview").then((found) => totals(pin, other, found.map(headline))))),
       card("hours", "Packets by hour", later(both("hourly").then((series) => {
@@ -40,6 +37,17 @@ export function compareView(state, pin, other, days) {
       // Their addresses lead to the day that has them.
       changes("gone", `Gone: only on ${other.day}`, "gone", { against: "packets" }, swapped)),
   ];
+}
+
+// The other side is a day from the menu, or a range that is typed. `error` is a mistake in that range.
+export function comparedTitle(state, days, error, ...more) {
+  const choose = (event) => go({ ...withEdits(state), against: event.target.value, against_version: null });
+  const listed = days.filter(({ day }) => day !== state.day || day === state.against);
+  return h("div", { class: "title compared" }, h("h1", {}, state.day), "against",
+    h("select", { "aria-label": "Against", onchange: choose }, dayOptions(listed, error ? null : state.against)),
+    h("form", { onsubmit: submitTo(state) }, field("against", error ? state.against : "", error,
+      { placeholder: "7d, 36h, A..B", "aria-label": "A range to compare with", required: true })),
+    more);
 }
 
 // The headings say it, since they go into an export too.

@@ -23,9 +23,14 @@ export const twoDigits = (number) => String(number).padStart(2, "0");
 
 export const empty = (text) => h("p", { class: "empty" }, text);
 
+// An answer without rows. It must not pass for a quiet time if some of its packets are known to be missing.
+export const nothing = ({ caveats = [] }) => empty(caveats.some(({ kind }) => !["scaled", "overlap"].includes(kind))
+  ? "Nothing in the packets that are there, but some may be missing: see the caveats above." : "Nothing.");
+
 export const failure = (error) => h("p", { class: "failure", role: "alert" }, error.message);
 
-export const caveats = (texts) => texts.map((text) => h("p", { class: "caveat" }, text));
+// Those among `remarks` don't mean that packets are missing, and so don't look like a warning.
+export const caveats = (texts, remarks = []) => texts.map((text) => h("p", { class: remarks.includes(text) ? "caveat remark" : "caveat" }, text));
 
 export const clock = (ms) => `${new Date(ms).toISOString().slice(11, 19)} UTC`;
 

@@ -44,13 +44,18 @@ const isEdited = (field) => (field.options ? !field.selectedOptions[0].defaultSe
 export const edits = (element) =>
   Object.fromEntries([...element.querySelectorAll("form [name]")].filter(isEdited).map(({ name, value }) => [name, value]));
 
-// Any form applies what was typed in the others too, so no text is lost or left above figures that ignore it.
-export const submitTo = (state) => (event) => {
-  event.preventDefault();
-  const typed = edits(event.target.closest(".content"));
+// Every form and menu applies all that was typed on the page, so no text is lost or left above figures that ignore it.
+// `shown` are the values of the form that is being submitted.
+export function withEdits(state, shown = {}) {
+  const typed = edits(document.querySelector(".content"));
   // The map fits itself to new sources or destinations, which its old window may not hold.
   const moved = ["src", "dst", "either"].some((name) => name in typed);
-  go({ ...state, ...(moved && { rows: null, columns: null }), ...Object.fromEntries(new FormData(event.target)), ...typed });
+  return { ...state, ...(moved && { rows: null, columns: null }), ...("against" in typed && { against_version: null }), ...shown, ...typed };
+}
+
+export const submitTo = (state) => (event) => {
+  event.preventDefault();
+  go(withEdits(state, Object.fromEntries(new FormData(event.target))));
 };
 
 export function filterForm(state, error) {

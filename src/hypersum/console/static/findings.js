@@ -9,10 +9,10 @@ const COLUMNS = {
   direction: "direction", value: "value", baseline: "baseline", why: "why", command: "command",
 };
 
-export function findingList(state, { found, notes }) {
+export function findingList(state, { found, notes, instead }) {
   const toggle = h("a", { class: "button", href: href({ ...state, all: state.all ? null : "1" }) }, state.all ? "Only what is new" : "Also what recurs");
   const remarks = [...notes.map((note) => h("footer", {}, note)), h("footer", {}, toggle)];
-  if (!found.length) return [empty("Nothing stands out."), ...remarks];
+  if (!found.length) return [empty(`There are ${instead}.`), ...remarks];
   const kinds = Map.groupBy(found, (finding) => finding.kind);
   const chosen = () => kinds.get(state.kind) ?? found;
   const items = h("ol");
@@ -44,8 +44,8 @@ const item = (state, { kind, address, peer, hours, hours_text, recurring, direct
   h("li", {},
     h("span", { class: `badge ${kind}` }, kind), " ",
     kind === "quiet-tap" ? h("a", { href: href({ view: "filling", ...scope(state), version: null }) }, address) : addressLink(state, address),
-    peer && [kind === "contact" ? " ↔ " : " → ", addressLink(state, peer)], " ",
+    peer && [" and ", addressLink(state, peer)], " ",
     h("span", { class: "when" }, namesDay && `${state.day}, `, `hour${hours.length === 1 ? "" : "s"} ${hours_text}`, direction && ` · ${direction}`, recurring && " · recurring"),
     h("p", {}, why, sent_bytes != null &&
-      `. In those hours it sent ${exact(sent_bytes)} bytes and received ${exact(received_bytes)}; that day, mostly ${services.join(", ")}`),
+      `. In those hours it sent ${exact(sent_bytes)} bytes and received ${exact(received_bytes)}; its busiest services that day: ${services.join(", ") || "–"}`),
     h("code", {}, command));

@@ -19,7 +19,7 @@ export function hostView(state, { panel, each }) {
     const explore = (text, end) => hunt(end) ? h("a", { class: "button", href: hunt(end) }, text) : null;
     const drill = (end, fields) => hunt(end) && h("footer", {}, h("a", { class: "button", href: hunt(end, { view: "drill", fields }) }, "Ports and bytes"));
     const peers = (key, end) => list(state, `${host.address}-${key}`, { address: end, value: "packets" },
-      (n) => ask({ n }).then((found) => ({ entries: found[key] })), Promise.resolve({ entries: host[key] }));
+      (n) => ask({ n }).then((found) => ({ ...found, entries: found[key] })), Promise.resolve({ ...host, entries: host[key] }));
     const { sent, destinations, received, sources, sent_bytes, received_bytes } = host.total;
     return [
       h("div", { class: "title" }, h("h1", {}, breakable(host.address)), h("span", { class: "label" }, labels.get(host.address)),

@@ -1,7 +1,7 @@
 // The hunt. `panel(name)` fetches from the one pinned version.
 
 import { chosenHours, degreePlot, hourBars } from "./charts.js";
-import { card, figures, h, later } from "./dom.js";
+import { card, figures, h, later, nothing } from "./dom.js";
 import { findingList } from "./findings.js";
 import { heatMap, windowForm } from "./heat.js";
 import { filtersOf, href } from "./link.js";
@@ -35,18 +35,18 @@ export function huntView(state, { panel, each, groups }) {
           ? panel("series", { each }).then((periods) =>
             ["packets", "links"].map((unit) => hourBars(periods.map((period) => period[unit]), unit, periodOptions(state, periods))))
           : panel("hourly").then((hours) => hourly(state, hours)))),
-        card("degrees", "Degrees", part(({ degrees }) =>
-          [degreePlot(degrees.fan_out, "sources"), degreePlot(degrees.fan_in, "destinations")]))),
+        card("degrees", "Degrees", part(({ totals, degrees, caveats }) => (totals.cells
+          ? [degreePlot(degrees.fan_out, "sources"), degreePlot(degrees.fan_in, "destinations")] : nothing({ caveats }))))),
       card("findings", each ? "Findings of these whole days" : "Findings of the whole day",
         later(panel("findings", { ...filtersOf({ exclude: state.exclude }), all: state.all, all_hours: 1 }).then((found) => findingList(state, found))))),
     h("div", { class: "lists" }, Object.entries(LISTS).map(([by, [title, columns]]) =>
-      card(by, title, list(state, by, columns, (n) => panel("top", { by, n }), overview.then(({ top }) => ({ entries: top[by] })))))),
+      card(by, title, list(state, by, columns, (n) => panel("top", { by, n }), overview.then(({ top, caveats }) => ({ entries: top[by], caveats })))))),
     state.either && !state.new_since?.trim() && onRequest("seen", "Peers of the addresses at either end", () => list(state, "seen",
       { address: "address", peer: "peer", first: "first", last: "last", peers: "peers", sent: "sent", received: "received" },
       (n) => panel("seen", { links: 1, n }))),
     groups.map((group) => onRequest("groups", `Packets between the groups of ${group}`, () => list(state, "groups",
       { from: "from", to: "to", value: "packets" }, (n) => panel("top", { by: "links", group, n })
-        .then(({ entries }) => ({ entries: entries.map(({ src, dst, value }) => ({ from: src, to: dst, value })) }))))),
+        .then(({ entries, caveats }) => ({ caveats, entries: entries.map(({ src, dst, value }) => ({ from: src, to: dst, value })) }))))),
   ];
 }
 

@@ -1,7 +1,7 @@
 // Lists that can be lengthened, copied and saved. They are tables, so a selection pastes into cells too.
 
 import { labels } from "./api.js";
-import { empty, exact, h, later } from "./dom.js";
+import { exact, h, later, nothing } from "./dom.js";
 import { breakable } from "./fitting.js";
 import { addressState, href } from "./link.js";
 
@@ -57,12 +57,12 @@ export function exportButtons(name, columns, entries) {
   return [h("button", { onclick: copy }, "Copy"), h("button", { onclick: save }, "CSV")];
 }
 
-// `load(n)` gives `{entries, matched}`: the first n rows and, if known, how many there are in all.
+// `load(n)` gives `{entries, matched, caveats}`: the first n rows and, if known, how many there are in all.
 // The last of `columns` sets the length of each row's bar. `first` stands for `load(10)`, if it is at hand.
 export function list(state, name, columns, load, first) {
   const box = h("div");
-  const show = (n, promise) => box.replaceChildren(later(promise.then(({ entries, matched }) => {
-    if (!entries.length) return empty("Nothing.");
+  const show = (n, promise) => box.replaceChildren(later(promise.then(({ entries, matched, caveats }) => {
+    if (!entries.length) return nothing({ caveats });
     const more = entries.length === n && n < MAX_ROWS && matched !== n;
     return [
       h("div", { class: "rows" }, ranking(state, columns, entries)),

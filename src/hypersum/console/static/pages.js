@@ -6,14 +6,14 @@
 //   reloadsItself    whether it gets over an outage without that
 
 import { bytesView } from "./bytes.js";
-import { compareView } from "./compare.js";
+import { comparedTitle, compareView } from "./compare.js";
 import { empty, failure, h } from "./dom.js";
 import { drillView } from "./drill.js";
 import { fillingView } from "./filling.js";
 import { filterForm } from "./filters.js";
 import { hostView } from "./host.js";
 import { huntView } from "./hunt.js";
-import { filtersOf, href } from "./link.js";
+import { FILTERS, filtersOf, href } from "./link.js";
 import { differ, pinDay, pinLife } from "./pins.js";
 
 const VIEWS = { hunt: huntView, host: hostView, bytes: bytesView, drill: drillView, compare: compareView };
@@ -43,16 +43,30 @@ export async function openPage(link, days, signal) {
     const pin = { ...pinLife(state.day, days), isWrong: isBehind };
     return { ...page, pins: { version: pin }, element: await fillingView(state, page.badge, pin, signal), isBehind, reloadsItself: true };
   } catch (error) {
-    const version = [state.version, state.against_version].some((each) => each && each !== "so-far");
-    const element = error.field ? filterForm(state, error) : h("div", {}, failure(error),
-      Object.values(filtersOf(state)).some(Boolean) && state.view !== "filling" && filterForm(state),
-      version && h("p", {}, h("a", { href: href({ ...state, version: null, against_version: null }) }, "Open the newest version")));
-    return { ...page, error, element, isBehind: (now) => !error.field && (!(error.status < 429) || anyChange(now)) };
+    return { ...page, error, element: refused(state, days, error), isBehind: (now) => !error.field && (!(error.status < 429) || anyChange(now)) };
   }
 }
 
+// Says why a page can't be opened, and keeps the fields that may put it right. A filter shows its own mistake.
+function refused(state, days, error) {
+  const isFilter = Object.hasOwn(FILTERS, error.field);
+  const version = !error.field && [state.version, state.against_version].some((each) => each && each !== "so-far");
+  return h("div", {},
+    !isFilter && failure(error),
+    (isFilter || Object.values(filtersOf(state)).some(Boolean)) && state.view !== "filling" && filterForm(state, error),
+    Boolean(error.isOfOther) && !isFilter && comparedTitle(state, days, error.field ? error : null),
+    version && h("p", {}, h("a", { href: href({ ...state, version: null, against_version: null }) }, "Open the newest version")));
+}
+
+// As in `diff`, the other side's `7d` ends before the first side begins.
+const pinOther = (state, days, signal) =>
+  pinDay(state.against, state.against_version, state, days, signal, { other_side: 1 }, { before: state.day }).catch((error) => {
+    throw Object.assign(error, { isOfOther: true }, error.field === "day" && { field: "against" });
+  });
+
 async function pinned(state, days, signal) {
-  const pin = await pinDay(state.day, state.version, state, days, signal);
+  const view = Object.hasOwn(VIEWS, state.view) ? VIEWS[state.view] : huntView;
+  const pin = await pinDay(state.day, state.version, state, days, signal, {}, { with_baseline: view === huntView });
   // The link names the day and the version, so that whoever gets it sees the same cells.
   Object.assign(state, { day: pin.day, version: pin.query.version });
   pin.badge.id = "version";
@@ -63,10 +77,9 @@ async function pinned(state, days, signal) {
     // A day is compared with itself only across two of its versions.
     if (state.against === state.day && (state.against_version ?? state.version) === state.version) state.against = state.against_version = null;
     state.against ||= (others.findLast(({ day }) => day < state.day) ?? others[0])?.day;
-    other = state.against ? await pinDay(state.against, state.against_version, state, days, signal, { other_side: 1 }) : null;
+    other = state.against ? await pinOther(state, days, signal) : null;
     if (other) Object.assign(state, { against: other.day, against_version: other.query.version });
   }
-  const view = Object.hasOwn(VIEWS, state.view) ? VIEWS[state.view] : huntView;
   const element = h("div", {}, pin.notes, other?.notes, filterForm(state), view(state, pin, other, days));
   const hasNewDay = (now) => state.view === "compare" && now.length !== days.length;
   const pins = { version: pin, ...(other && { against_version: other }) };
