@@ -8,6 +8,8 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from hypersum.archive.reading import Archive, Entry, receipts_of
 from hypersum.errors import Corrupt, NotFound
 from hypersum.plan.manifest import Measured
@@ -15,7 +17,8 @@ from hypersum.plan.receipt import Receipt
 
 
 def _share(receipt: Receipt) -> tuple[object, ...]:
-    return receipt.segment.key, receipt.first, receipt.segment.holes, receipt.hours, receipt.rules
+    hours = [replace(hour, span=None) for hour in receipt.hours]  # A rebuild gives older receipts those.
+    return receipt.segment.key, receipt.first, receipt.segment.holes, hours, receipt.rules
 
 
 def begin_with(receipts: Sequence[Receipt], earlier: Sequence[Receipt]) -> bool:

@@ -4,7 +4,7 @@ from enum import IntEnum
 
 from msgspec import Struct
 
-from hypersum.capture.sample import Sample
+from hypersum.capture.sample import NEVER_US, US, Sample
 
 WINDOW_PACKETS = 100_000
 LEAF_WINDOWS = 64
@@ -27,6 +27,23 @@ class Kind(IntEnum):
 ONLY_PACKETS, MEASURES = (Kind.PACKETS,), (Kind.BYTES, Kind.SERVICES)
 
 
+class Span(Struct, frozen=True, array_like=True, gc=False):
+    """The time that some of a file's packets cover. The default is that of packets with no timestamp."""
+
+    first_us: int = NEVER_US  # The earliest,
+    last_us: int = 0  # and the latest.
+    disorder_us: int = 0  # The most by which a packet is earlier than one that precedes it in the file.
+
+    def then(self, later: "Span") -> "Span":
+        """Return the span of these packets and of those that follow them in the file."""
+        disorder_us = max(self.disorder_us, later.disorder_us, self.last_us - later.first_us)
+        return Span(min(self.first_us, later.first_us), max(self.last_us, later.last_us), disorder_us)
+
+    def crosses(self, other: "Span") -> bool:
+        """Whether each ends over a second after the other begins, as one writer's files never do."""
+        return min(self.last_us - other.first_us, other.last_us - self.first_us) > US
+
+
 class HourCount(Struct, frozen=True, gc=False, omit_defaults=True):
     """The counted packets of one capture in one hour."""
 
@@ -39,6 +56,7 @@ class HourCount(Struct, frozen=True, gc=False, omit_defaults=True):
     last_s: int
     bytes: int | None = None  # Their wire lengths. Releases before 0.7.0 recorded none.
     bytes_fingerprint: int = 0
+    span: Span | None = None  # Releases before 0.10.0 recorded none.
 
 
 class PieceCensus(Struct, frozen=True, gc=False):

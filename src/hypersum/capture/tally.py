@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 
 from msgspec.structs import replace
 
-from hypersum.capture.census import HourCount
+from hypersum.capture.census import HourCount, Span
 from hypersum.capture.window import HourKeys
 from hypersum.matrix.cells import count_keys
 from hypersum.matrix.keys import Section, reason_text
@@ -31,6 +31,7 @@ class Tally:
             max(total.last_s, part.last_s),
             (total.bytes or 0) + sums.bytes,
             (total.bytes_fingerprint + sums.bytes_fingerprint) % 2**64,
+            (total.span or Span()).then(part.span),
         )
         runs = self._windows[hour]
         start = runs.pop()[0] if runs and runs[-1][1] >= part.window else part.window

@@ -10,7 +10,7 @@ import numpy.typing as npt
 from msgspec import Struct
 
 from hypersum.capture import tunnels
-from hypersum.capture.census import WINDOW_PACKETS
+from hypersum.capture.census import WINDOW_PACKETS, Span
 from hypersum.capture.sample import MARK, NEVER_US, SAMPLE_MARKS, Sample, lowest
 from hypersum.matrix.cells import Words
 from hypersum.matrix.keys import Section
@@ -37,6 +37,7 @@ class HourKeys:
     last_s: int
     keys: dict[Section, Words]  # One for each packet, in the file's order. No section is empty.
     sums: Sums
+    span: Span
 
     @property
     def epoch_hour(self) -> int:
@@ -104,8 +105,8 @@ class Window:
         position = [after.latest_s, after.packets, *np.frombuffer(after.identity, "<i8"), after.summed]
         self.filled = np.array([0, 0, 0, 0, *position, noted, *[0] * len(tunnels.KINDS)], np.int64)
         self.sampler = sampler or Sampler()
-        # A run is consecutive packets of one second: that second, where it starts in each section, Sums.
-        self.runs = np.empty((room, 7), np.int64)
+        # A run is consecutive packets of one second: that second, its start in each section, Sums, a Span.
+        self.runs = np.empty((room, 10), np.int64)
         self._fill_next([np.empty((room, section.words + noted), np.uint64) for section in SECTIONS])
 
     def clear(self, *, keep_keys: bool = False) -> None:
@@ -158,9 +159,10 @@ class Window:
     def by_hour(self, index: int) -> Iterator[HourKeys]:
         """The packets of a window that has some, in order of hour."""
         first_s, last_s = int(self.seconds.min()), int(self.seconds.max())
-        sums = self.runs[: self.filled[3], 4:].view(np.uint64)
+        sums, spans = self.runs[: self.filled[3], 4:7].view(np.uint64), self.runs[: self.filled[3], 7:]
         if first_s // 3600 == last_s // 3600:
-            yield HourKeys(index, first_s, last_s, self.keys(), Sums(*sums.sum(axis=0).tolist()))
+            [span] = _joined(spans, [0])
+            yield HourKeys(index, first_s, last_s, self.keys(), Sums(*sums.sum(axis=0).tolist()), span)
             return
 
         seconds, hours, keys = self.seconds, self.seconds // 3600, self.keys()
@@ -173,14 +175,25 @@ class Window:
             for section in keys:
                 order = np.argsort(np.repeat(ranks, lengths[section]), kind="stable")
                 keys[section], lengths[section] = keys[section].take(order, axis=0), lengths[section][runs]
-            seconds, hours, sums = seconds[runs], hours[runs], sums[runs]
+            seconds, hours, sums, spans = seconds[runs], hours[runs], sums[runs], spans[runs]
         starts = np.flatnonzero(np.diff(hours, prepend=UNTIMED - 1))  # Each hour's first run.
         bounds = {
             section: [0, *np.add.reduceat(lengths[section], starts).cumsum().tolist()] for section in keys
         }
         firsts, lasts = (extreme.reduceat(seconds, starts).tolist() for extreme in (np.minimum, np.maximum))
         totals = np.add.reduceat(sums, starts).tolist()
-        for rank, (first_s, last_s) in enumerate(zip(firsts, lasts, strict=True)):
+        for rank, (first_s, last_s, span) in enumerate(
+            zip(firsts, lasts, _joined(spans, starts.tolist()), strict=True)
+        ):
             parts = {section: keys[section][at[rank] : at[rank + 1]] for section, at in bounds.items()}
             parts = {section: part for section, part in parts.items() if len(part)}
-            yield HourKeys(index, first_s, last_s, parts, Sums(*totals[rank]))
+            yield HourKeys(index, first_s, last_s, parts, Sums(*totals[rank]), span)
+
+
+def _joined(spans: npt.NDArray[np.int64], starts: list[int]) -> list[Span]:
+    """Join the runs from each start on, as `Span.then` would. Each such group is later than those before."""
+    firsts, lasts, disorders = spans.T
+    disorders = disorders.copy()
+    np.maximum(disorders[1:], np.maximum.accumulate(lasts[:-1]) - firsts[1:], out=disorders[1:])
+    each = zip((np.minimum, np.maximum, np.maximum), (firsts, lasts, disorders), strict=True)
+    return list(map(Span, *(extreme.reduceat(column, starts).tolist() for extreme, column in each)))

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import MAX_OVERLAPS, Ledger
 from hypersum.plan.receipt import VOID, Comparison, Receipt, Segment
-from hypersum.plan.stored import join_hours
+from hypersum.plan.stored import agree, join_hours
 
 RUN_APPENDS, RUN_BYTES = 128, 2**28  # A run that reaches either is full.
 SMALL_BYTES = 2**24  # A compacted segment below this may begin another run, so a quiet tap's file has one.
@@ -100,8 +100,6 @@ def compaction(ledger: Ledger, day: Day, indexes: Sequence[int], segment: Segmen
         overlaps=tuple(dict.fromkeys(name for member in members for name in member.overlaps))[:MAX_OVERLAPS],
         compacts_from=first.compacts_from or indexes[0] + 1,
     )
-    return (
-        Compaction(tuple(indexes), receipt)
-        if receipt.adding(first.first, segment.pieces) == receipt
-        else None
-    )
+    again = receipt.adding(first.first, segment.pieces)
+    is_same = again.rules == receipt.rules and agree(receipt.hours, again.hours)
+    return Compaction(tuple(indexes), receipt) if is_same else None

@@ -212,14 +212,17 @@ def join_hours(hours: Iterable[HourCount]) -> tuple[HourCount, ...]:
                 max(before.last_s, hour.last_s),
                 size,
                 0 if size is None else (before.bytes_fingerprint + hour.bytes_fingerprint) % 2**64,
+                before.span and hour.span and before.span.then(hour.span),
             )
         sums[hour.epoch_hour] = hour
     return tuple(hour for _, hour in sorted(sums.items()))
 
 
 def agree(recorded: Sequence[HourCount], again: Sequence[HourCount]) -> bool:
-    """Whether a new count is as a recorded one, which may be from before bytes were recorded."""
-    return len(recorded) == len(again) and all(
-        old == (replace(new, bytes=None, bytes_fingerprint=0) if old.bytes is None else new)
-        for old, new in zip(recorded, again, strict=True)
-    )
+    """Whether a new count is as a recorded one, which may be from before bytes or spans were recorded."""
+
+    def is_same(old: HourCount, new: HourCount) -> bool:
+        new = replace(new, bytes=None, bytes_fingerprint=0) if old.bytes is None else new
+        return old == (new if old.span else replace(new, span=None))
+
+    return len(recorded) == len(again) and all(map(is_same, recorded, again))

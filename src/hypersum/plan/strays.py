@@ -6,13 +6,14 @@
 So a wrong time in the hour next to a file's own still stretches it. See journal/stray-times.md.
 """
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from functools import lru_cache
 from itertools import chain, groupby
 
 from msgspec import Struct
 
-from hypersum.capture.census import HourCount
+from hypersum.capture.census import HourCount, Span
+from hypersum.capture.sample import US
 from hypersum.periods import DAY_S, start_s
 
 SMALLER = 10
@@ -73,6 +74,20 @@ def stray_hours(
         return own[0] != has_clock or (own[1] < most and SMALLER * own[1] <= most + before)
 
     return frozenset(hour for run in runs if is_stray(weight(run)) for hour in run)
+
+
+def time_of(hours: tuple[HourCount, ...], strays: Container[int] | None = None) -> Span | None:
+    """Return the time that a file's hours cover without its `strays`, which by default they show themselves.
+
+    An hour from before release 0.10.0 has only whole seconds. It gets the time that it surely covers, and a
+    second's disorder.
+    """
+    strays = stray_hours(hours) if strays is None else strays
+    whole = Span()
+    for hour in (hour for hour in hours if hour.epoch_hour not in strays):
+        first_us = (hour.first_s + 1) * US - 1
+        whole = whole.then(hour.span or Span(first_us, max(first_us, hour.last_s * US), US))
+    return whole if whole.first_us <= whole.last_us else None
 
 
 class Strays(Struct, frozen=True, array_like=True, gc=False):

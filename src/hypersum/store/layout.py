@@ -21,7 +21,7 @@ RESENT = "resent/"  # The bytes of a re-send that stand in for a receipt's own, 
 SHELVES = "versions/"
 FOLDER_TAPS = "folder-tap/"
 SHELF_VERSIONS, RECORD_SNAPSHOTS = 32, 3
-SHARES_A_KEY = 700
+SHARES_A_KEY = 500
 
 
 class FolderTap(Struct, frozen=True, omit_defaults=True):
