@@ -143,6 +143,8 @@ The testers, reviewers and developers that it names were language models.
 | [sign-off-after-deletion](sign-off-after-deletion.md) | A deleted day counts the files that it took from each tap, and a watcher signs it off once it has sent as many again |
 | [archive](archive.md) | A client copies whole blobs to a folder or a bucket, and the run that has just read a day back is what lets it expire |
 | [archive-home](archive-home.md) | Days expire only into one archive, which the cluster knows by id and place |
+| [archive-lives](archive-lives.md) | Readers get the life of a day that the operator's word or its files single out, and are otherwise refused |
+| [archive-taps](archive-taps.md) | An archive keeps the dated word on each tap, and a new site takes the latest |
 | [expired-days](expired-days.md) | An expiry keeps the day's record, and one join brings that and an entry together. One rule says which entries stand |
 | [machine-keys](machine-keys.md) | Each machine has a key with its role, and the coordinator signs what workers pass on, so a stolen worker is no admin and can be shut out |
 | [signed-commits](signed-commits.md) | A claim of a lost commit needs the coordinator's signature, and a relayed report its own node's seal |

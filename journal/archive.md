@@ -13,7 +13,7 @@ After a week the matrices are the only record, about 50 GB a day in one copy (pr
 | The library | obstore, which takes 16 ms to import, and has create-only writes. Folders use our own synced writes | `pyarrow.fs`, which wasn't measured |
 | Who applies `keep_days` | The `archive` run, straight after reading the day back | The janitor, from a mark in the catalog: the mark could be years older than the bucket's state |
 | Taking a day back | Its blobs get new names, and its records are written anew | Keeping the names: the sweeper deletes blobs of ids that it takes for aborted, and the holders differ anyway |
-| Several lives of a day | Readers get the largest, and a caveat. Taking back refuses until one is named | The newest: one late file in a new cluster would hide the day |
+| Several lives of a day | Readers get the largest, and a caveat, until [the operator's word replaced that](archive-lives.md). Taking back refuses until one is named | The newest: one late file in a new cluster would hide the day |
 
 ## Speed
 

@@ -19,7 +19,6 @@ UNSAFE = re.compile(
 )
 # These are yet to be converted.
 PENDING = (
-    "archive/",
     # The tap's side.
     "tap/",
 )

@@ -8,5 +8,5 @@
   An expired day has no receipts, so `--from` could give it a second archive's matrix of the same number and total, and `--to` could amend that one. The catalog now keeps a digest of its files' ends (`Day.off_site_files`), and `entry_of_expired` compares that if the archive lacks the very entry.
   To demand the entry's own digest would have refused every second archive that has missed a sign-off.
 - **Cost:** The catalog's record of a day and two messages have an optional field more. A run reads the receipts of each expired day of which its archive has only another entry.
-- **What remains:** A day that a release before 0.9.0 let expire has no such digest, and is still known only by its entry's name. Nothing is left in the cluster to compare with, so no fix is possible.
-- **Tests:** `test_nor_is_it_entered_with_another_matrix_of_as_many_packets` and the two after it, in `tests/site/test_two_archives.py`. The second is expected to fail for a day that an earlier release let expire.
+- **The rest, ended in 0.10.0:** A day that a release before 0.9.0 let expire has no such digest, and nothing is left in the cluster to compare with. So an entry that only has its number and total no longer passes for it. `--to` leaves that entry alone, and `--from` refuses until the address names its life. The day then gets a new version number.
+- **Tests:** `test_nor_is_it_entered_with_another_matrix_of_as_many_packets` and the three after it, in `tests/site/test_two_archives.py`.

@@ -29,6 +29,7 @@ READ = {
     *(f"POST /v1/{name}" for name in ("get-roster", "get-status", "list-days", "get-day", "find-manifest")),
     "POST /v1/get-roots",
     "POST /v1/get-home",
+    "POST /v1/note-run",
     "POST /v1/get-stamp",
     *(f"POST /v1/{name}" for name in ("list-receipts", "list-taps", "recount", "captures", "jobs/x")),
 }

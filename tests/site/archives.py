@@ -3,17 +3,19 @@
 import shutil
 from collections import Counter
 
+import pytest
+
 from hypersum.analysis.measured import wait_for as wait_for_bytes
 from hypersum.analysis.query.verify import verify
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.store import open_source
 from hypersum.analysis.view import View
 from hypersum.archive.copying import all_sound, copy_days
-from hypersum.archive.reading import Archive
+from hypersum.archive.reading import Archive, Undecided
 from hypersum.archive.taking_back import take_days_back
 from hypersum.deploy import local
 from hypersum.protocol import api
-from tests.client.commands import Traffic
+from tests.client.commands import Traffic, cells_of
 from tests.ops.days import connect
 
 
@@ -23,6 +25,15 @@ def view(place, day, **options):
 
 def is_sound(place, day):
     return verify(view(place, day), day, deep=True).problems == []
+
+
+def undecided_lives(place, day):
+    """Check that readers are refused and told of each life, and return those addresses, the largest first."""
+    lives = [f"{place}#{entry.life}" for entry in Archive(place).newest(day)]
+    with pytest.raises(Undecided) as refusal:
+        cells_of(place, day)
+    assert all(f"{life} (" in str(refusal.value) for life in lives)
+    return lives
 
 
 class Site:

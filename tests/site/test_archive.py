@@ -17,7 +17,7 @@ from hypersum.plan.pages import tiles_of
 from hypersum.protocol import api
 from tests.client.commands import Traffic, cells_of, json_lines, run
 from tests.ops.days import connect, end, wait_for_all_copies
-from tests.site.archives import is_sound, view
+from tests.site.archives import is_sound, undecided_lives, view
 from tests.site.programs import needs
 
 
@@ -208,9 +208,7 @@ def test_a_small_late_day_hides_no_whole_one(old, new, tmp_path):
     small = send(new, day, 3, size=10) + send(new, day, 4, size=10)
     for cluster in old, new:
         store(cluster).archive(day, to=tmp_path)
-    [other] = Archive(tmp_path).manifest(day).other_lives
-    assert (cells_of(tmp_path, day), cells_of(other, day)) == (whole, small)
-    assert any(other in line for line in view(tmp_path, day).shortfalls())
+    assert [cells_of(life, day) for life in undecided_lives(tmp_path, day)] == [whole, small]
     with pytest.raises(HypersumError, match="several clusters or lives"):
         store(new).take_back(day, source=tmp_path)
     chosen = f"{tmp_path}#{Archive(tmp_path).newest(day)[0].life}"
@@ -271,12 +269,12 @@ def test_a_site_that_went_back_to_old_disks_hides_nothing_that_it_had_archived(s
 
     small = first + send(cluster, day, 3, size=10)
     store(cluster).archive(day, to=place)
-    assert cells_of(place, day) == whole
+    assert [cells_of(life, day) for life in undecided_lives(place, day)] == [whole, small]
     small += send(cluster, day, 4, size=10)
     run("stats", day, "--bytes", "--store", cluster.client_file)  # Else a later run would copy those.
     assert [bool(store(cluster).archive(day, to=place)[0].copied_bytes) for _ in "12"] == [True, False]
-    [other] = Archive(place).manifest(day).other_lives
-    assert (cells_of(place, day), cells_of(other, day)) == (whole, small)
+    larger, other = undecided_lives(place, day)
+    assert (cells_of(larger, day), cells_of(other, day)) == (whole, small)
     assert store(cluster).take_back(day, source=other)[0].copied_bytes == 0
     with pytest.raises(HypersumError, match="has other captures"):
         store(cluster).take_back(day, source=f"{place}#{Archive(place).newest(day)[0].life}")

@@ -1,7 +1,8 @@
 """A day's whole life on a real node, in a seeded order, against a small model.
 
 The model knows the day's files, each tap's last word, and what each archive was last given. Whoever reads
-the day must get just those files and every withdrawal, or be told of the life that has them.
+the day must get just those files and every withdrawal, or be told of the life that has them. Nobody gets what
+the operator has deleted and replaced, and a new site gets the taps as they were last archived.
 """
 
 import copy
@@ -16,8 +17,10 @@ from unittest.mock import patch
 
 import pytest
 
+from hypersum.archive.choosing import choose
 from hypersum.archive.objects import ArchiveFailure, FolderObjects
-from hypersum.archive.reading import Archive
+from hypersum.archive.reading import Archive, Undecided
+from hypersum.archive.taps import take_taps_back
 from hypersum.errors import HypersumError, NotFound, Refused
 from hypersum.protocol import api
 from tests.client.commands import Traffic, cells_of, run
@@ -47,9 +50,13 @@ def cells(files):
 class Life:
     def __init__(self, site, folder, seed):
         self.site, self.folder, self.random, self.seeds = site, folder, random.Random(seed), count()
+        self.words = count()
         self.home, self.second = folder / "home", folder / "second"
         self.model, self.given, self.image = Model(), {}, None
         self.went_back = self.has_deleted = False
+        self.is_plain = True  # The site has neither gone back, nor undone a deletion with an old copy.
+        # The number of the last word on one more tap, and whether that lists it. Also as each archive has it.
+        self.extra_tap = dict.fromkeys(("cluster", self.home, self.second), (-1, False))
         site.call(api.SetTap(TAPS[0], True, (*TAPS[1:], "silent")))  # So it never falls due by sign-offs.
         site.send(earlier := "2026-07-31", 0)
         site.archive(earlier, self.home)
@@ -62,6 +69,7 @@ class Life:
             **{self.archive: 3 * bool(self.model.files), self.expire: 3 * present, self.delete: present},
             **{self.cut_a_run_short: present, self.take_back: 4 * can_return, self.image_or_roll_back: 1},
             **{self.kill_a_take_back: can_return, self.publish_late: present, self.lose_and_mend: present},
+            **{self.correct: 2 * present, self.list_or_retire: 1, self.remove_old_ids: 0.5},
         }
 
     def send(self):
@@ -92,19 +100,53 @@ class Life:
     def archive(self, place=None):
         place = place or self.random.choice([self.home, self.second])
         outcome = self.site.outcomes(DAY, place, check=True)[DAY]
+        self.extra_tap[place] = max(self.extra_tap[place], self.extra_tap["cluster"])
         if outcome.error:
             assert self.model.expired and place == self.second and "another archive" in outcome.error
             return
         assert self.model.expired <= outcome.expired <= (self.model.expired or place == self.home)
         self.model.expired = outcome.expired
+        if outcome.outdated:  # The site has gone back to before a deletion, and the archive hasn't.
+            assert self.went_back and self.has_deleted and not outcome.expired
+            return
         # After a roll-back, the archive may rightly have gone on from what the cluster knows.
         lives = [f"{place}#{entry.life}" for entry in Archive(place).newest(DAY)]
-        assert [*view(place, DAY).manifests[DAY].other_lives] == lives[1:]
         fits = (lambda own, sent: own >= sent) if self.went_back else (lambda own, sent: own == sent)
         right = [life for life in lives if fits(cells_of(life, DAY), cells(self.model.files))]
         assert right
         assert self.went_back or any(self.tells_of_withdrawals(life) for life in right)
         self.given[place] = right[0], cells_of(right[0], DAY)
+        if outcome.undecided:
+            assert not self.is_plain and all(life in outcome.undecided for life in lives)
+            with pytest.raises(Undecided):
+                view(place, DAY)
+            if not self.went_back:
+                choose(Archive(right[0]), DAY)
+                assert cells_of(place, DAY) == cells(self.model.files)
+        else:
+            assert fits(cells_of(place, DAY), cells(self.model.files))
+            assert len({*lives} - {*view(place, DAY).manifests[DAY].other_lives}) == 1
+
+    def correct(self):
+        """A file was wrong, so the day is deleted and sent again without it."""
+        kept = sorted(self.model.files)[1:] or [next(self.seeds)]
+        self.delete()
+        for seed in kept:
+            self.site.send(DAY, seed, size=100 + seed)
+        self.model.files = frozenset(kept)
+
+    def list_or_retire(self):
+        is_listed = "extra" in self.listed_taps(self.site)
+        self.site.call(api.SetTap("extra", not is_listed))
+        self.extra_tap["cluster"] = next(self.words), not is_listed
+
+    def listed_taps(self, site):
+        return {tap.name for tap in site.call(api.ListTaps()) if tap.listed}
+
+    def remove_old_ids(self):
+        """As a rule by age would, once a run has renewed them."""
+        for path in sorted((self.home / "id").iterdir())[:-1]:
+            path.unlink()
 
     def cut_a_run_short(self):
         room, create = iter(range(self.random.randrange(6))), FolderObjects.create
@@ -155,6 +197,7 @@ class Life:
             is_old = place == self.second and "lacks" in str(error)
             assert self.model.expired and (is_old or (self.went_back and "several" in str(error)))
             return
+        self.is_plain &= self.model.expired
         if self.model.expired and not self.went_back:
             expected = cells(self.model.files)
         elif self.model.expired:
@@ -190,12 +233,17 @@ class Life:
 
     def image_or_roll_back(self):
         if self.image and self.random.random() < 0.7:
-            go_back, model = self.image
+            go_back, model, self.extra_tap["cluster"] = self.image
             go_back()
             self.model, self.went_back = copy.deepcopy(model), True
+            self.is_plain = False
         else:
             shutil.rmtree(self.folder / "image", ignore_errors=True)
-            self.image = self.site.image(self.folder / "image"), copy.deepcopy(self.model)
+            self.image = (
+                self.site.image(self.folder / "image"),
+                copy.deepcopy(self.model),
+                self.extra_tap["cluster"],
+            )
 
     def tells_of_withdrawals(self, store):
         return self.model.taps(False) <= set(view(store, DAY).manifests[DAY].unsigned_taps)
@@ -220,4 +268,8 @@ def test_a_day_stays_the_same_day_through_any_order_of_its_life(start_cluster, t
         print(step.__name__, life.model)
         step()
         life.check()
-    assert all(is_sound(place, DAY) for place in life.given)
+    lives = {f"{place}#{entry.life}" for place in life.given for entry in Archive(place).entries_of(DAY)}
+    assert all(is_sound(one, DAY) for one in lives)
+    take_taps_back((new := Site(start_cluster)).client, Archive(life.home))
+    extra = ["extra"] * life.extra_tap[life.home][1]
+    assert life.listed_taps(new) == {*TAPS, "silent", *extra}

@@ -18,7 +18,7 @@ from hypersum.protocol import api
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import decode_head
 from tests.client.commands import Traffic, cells_of, run, wait_for, write
-from tests.site.archives import Site, view
+from tests.site.archives import Site, undecided_lives, view
 
 NUMBERS = itertools.count(1)
 
@@ -269,7 +269,7 @@ def test_a_life_that_was_deleted_does_not_hide_the_one_that_was_taken_back_inste
     site.call(api.Delete(day))
     site.take_back(day, first)
     site.expire(day, tmp_path)
-    assert [cells_of(other, day) for other in manifest(tmp_path, day).other_lives] == [right]
+    assert cells_of(tmp_path, day) == right and not manifest(tmp_path, day).other_lives
     site.take_back(day, tmp_path)
     assert cells_of(site.store, day) == right
 
@@ -312,7 +312,7 @@ def test_a_file_hides_no_other_that_begins_with_the_same_packet(site, day, tmp_p
     archive_with(1)
     go_back()
     archive_with(2)
-    assert manifest(place, day).other_lives
+    assert len(undecided_lives(place, day)) == 2
 
 
 def test_a_site_that_went_back_is_told_of_the_life_that_it_has_forgotten(site, day, tmp_path):
@@ -436,7 +436,8 @@ def test_a_withdrawal_that_followed_a_take_back_outlasts_going_back_to_before_th
     assert site.take_back(day, place).took_caveats
     site.send(day, 3)
     site.archive(day, place)
-    assert [manifest(store, day).unsigned_taps for store in (site.store, place)] == [("tap1",)] * 2
+    stores = site.store, *undecided_lives(place, day)
+    assert [manifest(store, day).unsigned_taps for store in stores] == [("tap1",)] * 3
 
 
 def test_a_later_lifes_withdrawal_reaches_the_first_also_if_the_site_goes_back(site, day, tmp_path):

@@ -66,12 +66,7 @@ def test_nor_is_it_entered_with_another_matrix_of_as_many_packets(site, day, tmp
     assert lives_in(home, day) == [lost, other]
 
 
-BY_NAME = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="O705: that release kept only the entry's name"
-)
-
-
-@pytest.mark.parametrize("release", ["this one", pytest.param("0.8.0", marks=BY_NAME)])
+@pytest.mark.parametrize("release", ["this one", "0.8.0"])
 def test_nor_does_an_expired_day_come_back_as_such_a_matrix(site, day, tmp_path, release):
     _, own = fork_with_equal_totals(site, day, tmp_path)
     with (
@@ -80,7 +75,7 @@ def test_nor_does_an_expired_day_come_back_as_such_a_matrix(site, day, tmp_path,
         else nullcontext()
     ):
         site.expire(day, tmp_path / "home")
-    with pytest.raises(HypersumError, match="which this address lacks"):
+    with pytest.raises(HypersumError, match="nothing shows" if release == "0.8.0" else "this address lacks"):
         site.take_back(day, tmp_path / "second")
     with pytest.raises(HypersumError, match="into another archive"):
         site.archive(day, tmp_path / "second")
@@ -96,6 +91,20 @@ def test_but_it_comes_back_from_a_second_archive_that_has_only_missed_a_sign_off
     assert Archive(home).newest(day)[0].digest != Archive(second).newest(day)[0].digest
     site.take_back(day, second)
     assert cells_of(site.store, day) == cells
+
+
+def test_and_on_the_operators_word_if_an_earlier_release_let_it_expire(site, day, tmp_path):
+    cells = site.send(day, 1)
+    site.archive(day, second := tmp_path / "second")
+    site.call(api.SignOff("tap1", day))
+    with patch("hypersum.archive.expiring._files_of", return_value=b""):
+        site.expire(day, tmp_path / "home")
+    outcome = site.outcomes(f"{day}..2026-12-31", second)[day]
+    assert outcome.elsewhere and not (outcome.error or outcome.copied_bytes)
+    with pytest.raises(HypersumError, match=(life := f"{second}#{Archive(second).entry(day).life}")):
+        site.take_back(day, second)
+    assert site.take_back(day, life).version == 2  # No number may name two matrices.
+    assert cells_of(site.store, day) == cells and site.signed_off(day) == ("tap1",)
 
 
 @pytest.mark.parametrize("since", ["a sign-off", "a withdrawal"])

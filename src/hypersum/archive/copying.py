@@ -4,21 +4,33 @@ from collections.abc import Iterable, Iterator
 from concurrent.futures import Executor
 from contextlib import suppress
 from functools import partial
-from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
-from hypersum.archive.expiring import Expiry, entry_of_expired
+from hypersum.archive.choosing import set_aside_replaced
+from hypersum.archive.entries import Entry, cluster_of, entry_of
+from hypersum.archive.expiring import Expiry, alike_by_name, entry_of_expired
 from hypersum.archive.measures import fitting_measures
+from hypersum.archive.objects import is_url
 from hypersum.archive.origins import with_latest_origin
-from hypersum.archive.reading import BLOBS, Archive, Entry, checked_blob, goes_on_from, receipts_of, refs_of
+from hypersum.archive.reading import (
+    BLOBS,
+    Archive,
+    Undecided,
+    checked_blob,
+    goes_on_from,
+    receipts_of,
+    refs_of,
+)
 from hypersum.archive.runs import (
+    NoSuchDay,
     Outcome,
     for_each_day,
     parse_range,
     with_archived_caveats,
 )
+from hypersum.archive.taps import copy_taps
 from hypersum.client.cluster import Cluster
 from hypersum.client.status import held_days
 from hypersum.errors import Corrupt, HypersumError, NotFound
@@ -36,14 +48,21 @@ def all_sound(outcomes: Iterable[Outcome]) -> list[Outcome]:
 
 
 def copy_days(
-    cluster: Cluster, days: str, archive: Archive, *, check: bool = False, expire_here: bool = False
+    cluster: Cluster,
+    days: str,
+    archive: Archive,
+    *,
+    check: bool = False,
+    expire_here: bool = False,
+    age_rule_days: int = 0,
 ) -> Iterator[Outcome]:
     """Copy the newest versions of these days. With `check`, read back what the archive has, and mend that.
 
     Days that have expired or may are handled too, whatever their dates, if the archive has some version.
+    `age_rule_days` is the operator's word that the archive removes objects of that age.
     """
     first, last = parse_range(days)
-    if Path(archive.address, CATALOG_FILE).exists():
+    if not is_url(archive.address) and CATALOG_FILE in archive.objects.names(""):
         raise HypersumError(
             f"{archive.address} has the {CATALOG_FILE} of a `build` or a cluster, which hides an archive "
             "from its readers: give another folder, or move that store out of it"
@@ -52,8 +71,10 @@ def copy_days(
     entries = archive.all_entries()  # Only now, so that it has each day that another run has let go.
     known = [day for day, one in held.items() if one.version or one.off_site] + list(entries) * check
     if not (asked := {day for day in known if first <= day <= last}):
-        raise NotFound(f"no published day matches {days}: see `hypersum days`")
-    expiry = Expiry(cluster, archive, held.values(), here=expire_here)
+        raise NoSuchDay(f"no published day matches {days}: see `hypersum days`")
+    expiry = Expiry(cluster, archive, held.values(), here=expire_here, age_rule_days=age_rule_days)
+    if last_known := max(filter(None, map(entry_of, held.values())), default=None):
+        copy_taps(cluster, archive, cluster_of(last_known.life))
     # A version must be no older than the listing, or another run's entry would look like a roll-back.
     for now in held_days(cluster):
         if now.day in held and held[now.day].version:
@@ -62,11 +83,21 @@ def copy_days(
     def work(outcome: Outcome, pool: Executor) -> None:
         day, own = held.get(outcome.day) or api.HeldDay(outcome.day), entries.get(outcome.day, [])
         entry, checks = None, check and day.day in asked
+        # First, so that no reader gets what was deleted, even if this run ends here.
+        outcome.set_aside = set_aside_replaced(archive, day, own)
+        outcome.aged_out = expiry.has_aged_out(day)
+        if outcome.aged_out:
+            return
         if day.version:
             outcome.version = day.version.snapshot.version
             outcome.stays = expiry.obstacle(day.version.snapshot) if day.may_expire else day.stays
             goes = day.may_expire and not outcome.stays
             entry = _copy(cluster, archive, day, own, outcome, pool, check=checks or goes)
+            if archive.is_set_aside(entry):
+                outcome.outdated = (
+                    f"the cluster has a version of {day.day} that {archive.address} has set aside: "
+                    "`delete` the day and take it back, or `--choose` its life"
+                )
             if goes:
                 outcome.stays = expiry.let_go(day.version, entry)
                 outcome.expired = not outcome.stays
@@ -75,10 +106,16 @@ def copy_days(
             if entry := entry_of_expired(archive, day):
                 entry = _amend(archive, entry, day, outcome)
                 outcome.checked_bytes = archive.read_back(entry, pool.map) if checks else 0
-            elif day.day in expiry.lost or own or first == last:
+            elif day.day in expiry.lost or (own and not alike_by_name(archive, day)) or first == last:
                 raise NotFound(_lack_text(archive, day, is_lost=day.day in expiry.lost))
             outcome.elsewhere = not entry
-        for other in archive.standing([*own, entry] if entry else own) if checks else ():
+        standing = archive.standing([*own, entry] if entry else own)
+        try:
+            if standing or own:
+                archive.for_readers(standing or archive.newest(day.day))
+        except Undecided as error:
+            outcome.undecided = str(error)
+        for other in standing if checks else ():
             if other != entry:
                 outcome.version = outcome.version or other.version
                 outcome.checked_bytes += archive.read_back(other, pool.map)
@@ -86,14 +123,19 @@ def copy_days(
     due = {day for day, one in held.items() if one.may_expire and day in entries}
     expired = {day for day, one in held.items() if one.off_site and day in entries}.union(expiry.lost)
     outcomes = for_each_day(sorted(asked | due | expired), work)
-    return (one for one in outcomes if one.day in asked or one.day in due or one.copied_bytes or one.error)
+    return (
+        one
+        for one in outcomes
+        if one.day in asked or one.day in due or one.copied_bytes or one.error or one.set_aside
+    )
 
 
 def _lack_text(archive: Archive, day: api.HeldDay, *, is_lost: bool) -> str:
     if is_lost:
         return (
             f"it expired into {archive.address}, which has lost its entry {day.off_site}: put that back, "
-            f"take the day back from another archive, or run `hypersum delete {day.day} --give-up`"
+            f"take the day back from another archive, or run `hypersum delete {day.day} --give-up`. "
+            "If the archive has a rule that removes old objects, say so with --age-rule DAYS"
         )
     return (
         f"its version {day.last_version} has expired from the cluster, into another archive than "

@@ -4,14 +4,16 @@ An admin's first run makes its archive the home, unless that lacks an expired da
 bare mount point. Any other takes the operator's word. See journal/archive-home.md.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection
 from contextlib import suppress
 from functools import cached_property
 
+from hypersum.archive.entries import Entry
 from hypersum.archive.objects import ArchiveFailure
-from hypersum.archive.reading import UNSURE, Archive, Entry, receipts_of
+from hypersum.archive.reading import IDS, UNSURE, Archive, receipts_of
 from hypersum.client.cluster import Cluster
 from hypersum.errors import Corrupt, Denied, NotFound
+from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.plan import records
 from hypersum.plan.day import Snapshot
 from hypersum.plan.deleted_files import file_key
@@ -23,16 +25,29 @@ _CHOOSE = "run this once with --expire-here"
 def entry_of_expired(archive: Archive, day: api.HeldDay) -> Entry | None:
     """Return the newest of the life in which an archive has the matrix that expired, perhaps into another.
 
-    A site that goes back uses a version's number again, so without the entry's digest its files must show it.
+    A site that goes back uses a version's number again. So the entry's digest must show it, or its files, or
+    else the operator, by naming the life in the address.
     """
     if not (gone := Entry.parse(day.off_site)):
         return None
-    entries = archive.all_entries().get(day.day, ())
+    entries = archive.all_entries().get(day.day, [])
     alike = [one for one in entries if one.digest == gone.digest]
-    if not alike and (alike := [one for one in entries if one.has_matrix_of(gone)]) and day.off_site_files:
+    if not alike and day.off_site_files and (alike := [one for one in entries if one.has_matrix_of(gone)]):
         with suppress(Corrupt, NotFound):  # Whoever reads it next names the damage.
             alike = alike if _files_of(archive, alike[-1]) == day.off_site_files else []
+    if not alike and (unproven := alike_by_name(archive, day)) and unproven.life == archive.life:
+        alike = [unproven]
     return max(one for one in entries if one.life == alike[-1].life) if alike else None
+
+
+def alike_by_name(archive: Archive, day: api.HeldDay) -> Entry | None:
+    """Return an entry that has an expired day's number and total, if the cluster kept no more than those.
+
+    Releases before 0.9.0 kept no digest of its files.
+    """
+    gone, entries = Entry.parse(day.off_site), archive.all_entries().get(day.day, [])
+    alike = (one for one in entries if gone and not day.off_site_files and one.has_matrix_of(gone))
+    return max(alike, default=None)
 
 
 def _files_of(archive: Archive, entry: Entry) -> bytes:
@@ -44,11 +59,18 @@ def _files_of(archive: Archive, entry: Entry) -> bytes:
 
 class Expiry:
     def __init__(
-        self, cluster: Cluster, archive: Archive, days: Iterable[api.HeldDay], *, here: bool
+        self,
+        cluster: Cluster,
+        archive: Archive,
+        days: Collection[api.HeldDay],
+        *,
+        here: bool,
+        age_rule_days: int,
     ) -> None:
         """With `here`, the archive becomes the home. Raises if the home is missing from its place."""
         self._cluster, self._archive, place = cluster, archive, archive.objects.place
-        expired = [day for day in days if day.off_site]
+        self._age_rule_s = age_rule_days * DAY_S
+        expired = [day for day in days if day.off_site and not self.has_aged_out(day)]
         lacking = tuple(day.day for day in expired if not entry_of_expired(archive, day))
         home = cluster.call(api.GetHome())
         if home and home.place == place and not here:
@@ -59,8 +81,15 @@ class Expiry:
         if here or (not (home or lacking or new.id.startswith(UNSURE)) and self._is_admin):
             home = cluster.call(api.SetHome(new, replaces=here), busy_s=120)
         self._chosen, self._home = home, home if home and home.place == place else None
+        if self._home and (at_ms := max((day.at_ms for day in days), default=0)):
+            self._require_present(self._home)
+            archive.renew_id(self._home.id, day_of(at_ms // 3600_000))
         # Those that expired into this very archive, and are gone from it.
         self.lost = [day for day in lacking if self._home and day not in self._home.elsewhere]
+
+    def has_aged_out(self, day: api.HeldDay) -> bool:
+        """Whether a day has expired, and the archive's own rule may have begun to remove it."""
+        return bool(day.off_site) and 0 < self._age_rule_s < day.at_ms / 1000 - start_s(day.day)
 
     @cached_property
     def _is_admin(self) -> bool:
@@ -74,7 +103,7 @@ class Expiry:
         if home.id not in self._archive.ids():
             raise ArchiveFailure(
                 f"{self._archive.address} is not the archive that was there: check that it is mounted. "
-                f"If a new one is to take its place, {_CHOOSE}"
+                f"If its {IDS}/ was removed, or a new archive is to take its place, {_CHOOSE}"
             )
 
     def obstacle(self, snapshot: Snapshot) -> str:
@@ -100,7 +129,7 @@ class Expiry:
         archive, day = self._archive, version.day
         assert self._home
         if entry not in archive.standing({entry, *archive.all_entries().get(day, ())}):
-            return "the archive has a later entry or life that has gone on from it, which its readers get"
+            return "the archive has a later entry or life in its place, which its readers get"
         archive.sync(day)
         self._require_present(self._home)  # Its disk may have gone during this run.
         files = _files_of(archive, entry)

@@ -1,10 +1,7 @@
 """How the lives of one day are related. A *branch*, such as `LIFE.1`, begins when a site has gone back."""
 
-from hypersum.archive.reading import Archive, Entry, cluster_of
-
-
-def trunk_of(life: str) -> str:
-    return life.partition(".")[0]
+from hypersum.archive.entries import Entry, cluster_of, trunk_of
+from hypersum.archive.reading import Archive
 
 
 def branches_beside(archive: Archive, life: str, entries: list[Entry]) -> set[str]:

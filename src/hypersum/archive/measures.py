@@ -10,7 +10,8 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from hypersum.archive.reading import Archive, Entry, receipts_of
+from hypersum.archive.entries import Entry
+from hypersum.archive.reading import Archive, receipts_of
 from hypersum.errors import Corrupt, NotFound
 from hypersum.plan.manifest import Measured
 from hypersum.plan.receipt import Receipt

@@ -9,13 +9,16 @@ from datetime import timedelta
 from functools import cache
 from pathlib import Path
 
-from hypersum.errors import Corrupt, NotFound, Unavailable
+from hypersum import paths
+from hypersum.archive.servers import Server
+from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.store import durable
 
 # A `Path` has dropped the second slash.
 _URL = re.compile(r"([A-Za-z][A-Za-z0-9+]*):/+([^/]*)/?(.*)")
 SILENT_S = 15  # A request is made again after so long without a byte, or a write after so long for each MiB.
 RETRY_S, LONGEST_S = 3 * SILENT_S, 600
+CONFLICT_PAUSES_S = (0.05, 0.2, 1, 3, 10, 0)  # After each write that the bucket asks to have repeated.
 # The library reads HTTPS_PROXY unless it is given a proxy, so it gets one that applies to no host.
 _NO_PROXY = {"proxy_url": "http://127.0.0.1:0", "proxy_excludes": "*,0.0.0.0/0,::/0"}
 
@@ -28,12 +31,26 @@ def is_url(address: object) -> bool:
     return bool(_URL.fullmatch(str(address)))
 
 
+def place_of(address: str) -> str:
+    """Return the place of an archive that perhaps can't be opened."""
+    if not (url := _URL.fullmatch(address)):
+        return os.path.realpath(address)
+    address = "{}://{}/{}".format(*url.groups()).rstrip("/")
+    with suppress(HypersumError):
+        return Server.of(os.environ).place(address)
+    return address
+
+
 class FolderObjects:
     def __init__(self, address: str) -> None:
         self._root = Path(address).absolute()
-        self.address, self.place = str(self._root), os.path.realpath(address)
+        self.address, self.place = str(self._root), place_of(address)
         # The folder above it must exist, or a disk that isn't mounted would pass for an empty archive.
-        if not address or not self._root.parent.is_dir() or self._root.is_file():
+        with self._at("") as root:
+            is_fit = paths.is_dir(root) or (
+                paths.is_dir(root.parent) and not paths.exists(root, follow_links=False)
+            )
+        if not (address and is_fit):
             raise ArchiveFailure(f"{address}: give a folder, a new one in an existing folder, or s3://BUCKET")
 
     @contextmanager
@@ -46,9 +63,13 @@ class FolderObjects:
             raise failure(f"{self.address}: {key}: {error.strerror}") from error
 
     def names(self, folder: str) -> list[str]:
-        with suppress(NotFound), self._at(folder) as path:
-            return [one.name for one in path.iterdir() if not one.name.startswith(".")]
-        return []
+        with self._at(folder) as path:
+            if not paths.exists(path, follow_links=False):  # A link to nothing may lead to an absent disk.
+                return []
+            try:
+                return [one.name for one in path.iterdir() if not one.name.startswith(".")]
+            except FileNotFoundError:
+                raise ArchiveFailure(f"{path} leads nowhere: check that its disk is mounted") from None
 
     def read(self, key: str, offset: int = 0, size: int | None = None) -> bytes:
         with self._at(key, Unavailable) as path, path.open("rb") as file:
@@ -57,12 +78,18 @@ class FolderObjects:
 
     def create(self, key: str, data: bytes) -> None:
         with self._at(key) as path:
-            if not path.exists():  # Two runs that pass this together have the same bytes to write.
+            if not paths.exists(path):  # Two runs that pass this together have the same bytes to write.
                 durable.make_folder(path.parent)
                 with durable.writing(path) as file:
                     file.write(data)
                 with path.open("rb") as file:  # So that it is read back from the disk.
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def add_beside(self, key: str) -> None:
+        """Create an empty object among others. It makes no folder, so none lands in a bare mount point."""
+        with self._at(key) as path:
+            if not paths.exists(path):
+                path.touch()
 
     def sync(self, folders: Iterable[str]) -> None:
         """Make their names durable, which a run that was killed may not have done."""
@@ -73,7 +100,7 @@ class FolderObjects:
     def may_be_unmounted(self) -> bool:
         """Whether it is an empty folder or would be made in one, as when its disk is away."""
         with self._at("") as path:
-            return not any((path if path.is_dir() else path.parent).iterdir())
+            return not any((path if paths.is_dir(path) else path.parent).iterdir())
 
 
 class BucketObjects:
@@ -87,10 +114,11 @@ class BucketObjects:
         key, secret = map(os.environ.get, ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"))
         if not (key and secret):  # The library would ask a cloud's metadata address for them.
             raise ArchiveFailure(f"{self.address}: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
-        endpoint = os.environ.get("AWS_ENDPOINT_URL")
-        if endpoint is not None and not re.fullmatch(r"https?://[\w.:\[\]-]+(/\S*)?", endpoint):
-            raise ArchiveFailure(f"AWS_ENDPOINT_URL is {endpoint!r}, but must be like https://HOST:PORT")
-        self.place = f"{self.address} at {endpoint.rstrip('/')}" if endpoint else self.address
+        try:
+            server = Server.of(os.environ)
+        except HypersumError as error:
+            raise ArchiveFailure(f"{self.address}: {error}") from None
+        self.place = server.place(self.address)
         proxy = {"proxy_url": url} if (url := os.environ.get("AWS_PROXY_URL")) else _NO_PROXY
 
         @cache
@@ -103,6 +131,7 @@ class BucketObjects:
                 secret_access_key=secret,
                 client_options={"allow_http": True, **limits, **proxy},  # type: ignore[arg-type]
                 retry_config={"max_retries": 20, "retry_timeout": timedelta(seconds=RETRY_S)},
+                **server.settings,  # type: ignore[arg-type]
             )
 
         with self._failures(""):
@@ -118,7 +147,7 @@ class BucketObjects:
         except (BaseError, OSError, ValueError) as error:
             said = re.search("<Message>(.*?)</Message>", str(error))  # The server's own words.
             cause = said[1] if said else str(error).partition("\n")[0]
-            if not key:
+            if not key or "<Code>NoSuchBucket</Code>" in str(error):
                 raise ArchiveFailure(f"{self.address}: {cause}") from error
             if isinstance(error, FileNotFoundError):
                 raise NotFound(f"{self.address} lacks {key}") from None
@@ -140,8 +169,17 @@ class BucketObjects:
         from obstore.exceptions import AlreadyExistsError
 
         def put(silent_s: int) -> None:
-            with self._failures(""), suppress(AlreadyExistsError):
-                self._store_with(silent_s).put(key, data, mode="create", use_multipart=False)
+            with self._failures(""):
+                for pause_s in CONFLICT_PAUSES_S:
+                    with suppress(AlreadyExistsError):
+                        self._store_with(silent_s).put(key, data, mode="create", use_multipart=False)
+                        return
+                    # The library says that of a 409 too, by which S3 asks for the write to be repeated.
+                    with suppress(FileNotFoundError):
+                        self._store.head(key)
+                        return
+                    time.sleep(pause_s)
+            raise ArchiveFailure(f"{self.address} keeps refusing {key} as a conflict, though it lacks it")
 
         # The library can't tell a slow write from a silent one, and repeats none that has timed out.
         started_s, first_s = time.monotonic(), min(SILENT_S << (len(data) >> 20).bit_length(), LONGEST_S)
@@ -151,6 +189,9 @@ class BucketObjects:
             if time.monotonic() - started_s < first_s:
                 raise
             put(LONGEST_S)
+
+    def add_beside(self, key: str) -> None:
+        self.create(key, b"")
 
     def sync(self, folders: Iterable[str]) -> None:
         """A bucket shows an object only once that is durable."""

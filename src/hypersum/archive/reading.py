@@ -11,13 +11,15 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, BinaryIO, NamedTuple, Self, TypeVar
+from typing import Any, BinaryIO, TypeVar
 
 import msgspec
 from msgspec.structs import asdict, replace
 
+from hypersum import paths
+from hypersum.archive.entries import Entry, Verdict, Word, cluster_of, may_replace
 from hypersum.archive.objects import BucketObjects, FolderObjects, is_url
-from hypersum.errors import Corrupt, NotFound, Unavailable
+from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.matrix.tile import slice_tile
 from hypersum.plan import pages, records
 from hypersum.plan.day import Snapshot
@@ -31,55 +33,16 @@ from hypersum.store.payload import TRAILER_BYTES, trailer
 T = TypeVar("T")
 K = TypeVar("K")
 
-ENTRIES, BLOBS, MENDED, IDS = "versions", "days", "mended", "id"
+ENTRIES, BLOBS, MENDED, IDS, VERDICTS = "versions", "days", "mended", "id", "verdicts"
 UNSURE = "unsure-"  # Starts the id of an archive that was begun in what may have been a bare mount point.
 LISTING_S = 2.0  # For so long, one list of the entries serves all who ask.
 _WITHOUT_BYTES = (
     "it was archived without them. The next `archive --to` brings any that the cluster has. If it has none"
 )
-_ENTRY = re.compile(
-    r"([0-9]{4}-[0-9]{2}-[0-9]{2})_([0-9a-f]+-[0-9.]+)_v([0-9]+)_([0-9]+)_([0-9]+)_([0-9a-f]+)"
-)
 
 
-class Entry(NamedTuple):
-    """What an entry's name says. Those of one life of a day sort from old to new."""
-
-    day: str
-    life: str
-    version: int
-    written_ms: int
-    packets: int
-    digest: str  # Of its content, which is a `Version` as JSON.
-
-    @property
-    def name(self) -> str:
-        return "{}_{}_v{}_{}_{}_{}".format(*self)
-
-    @classmethod
-    def of(cls, version: Version) -> Self:
-        snapshot, digest = version.snapshot, records.digest(msgspec.json.encode(version)).hex()
-        return cls(
-            version.day, version.life, snapshot.version, time.time_ns() // 10**6, snapshot.packets, digest
-        )
-
-    def has_matrix_of(self, other: "Entry") -> bool:
-        """Whether they differ at most in their caveats, and in having bytes and services."""
-        return (self.life, self.version, self.packets) == (other.life, other.version, other.packets)
-
-    def covers(self, other: "Entry") -> bool:
-        """Whether it is the other, though perhaps in another archive, or a later entry of its life."""
-        is_later = self.version > other.version or (self.has_matrix_of(other) and self > other)
-        return self.digest == other.digest or (self.life == other.life and is_later)
-
-    @classmethod
-    def parse(cls, name: str) -> Self | None:
-        m = _ENTRY.fullmatch(name)
-        return cls(m[1], m[2], int(m[3]), int(m[4]), int(m[5]), m[6]) if m else None
-
-
-def cluster_of(life: str) -> str:
-    return life.partition("-")[0]
+class Undecided(HypersumError):
+    """Nothing that an archive has says which life of a day is the right one."""
 
 
 def split_address(address: str | Path) -> tuple[str, str]:
@@ -89,11 +52,11 @@ def split_address(address: str | Path) -> tuple[str, str]:
 
 
 def is_archive(address: str | Path) -> bool:
-    return is_url(address) or Path(split_address(address)[0], ENTRIES).is_dir()
+    return is_url(address) or paths.is_dir(Path(split_address(address)[0], ENTRIES))
 
 
 def has_entries(folder: Path) -> bool:
-    return any(Entry.parse(path.name) for path in folder.glob(f"{ENTRIES}/*"))
+    return any(Entry.parse(path.name) for path in paths.listed(folder / ENTRIES))
 
 
 def with_checksum(payload: bytes) -> bytes:
@@ -168,10 +131,12 @@ def without_captures(listed: bytes) -> list[Receipt]:
 
 class Archive:
     def __init__(self, address: str | Path) -> None:
-        place, self._life = split_address(address)
+        place, self.life = split_address(address)
         self.objects = BucketObjects(place) if is_url(place) else FolderObjects(place)
         self.address = self.objects.address
         self._listing: tuple[float, dict[str, list[Entry]]] | None = None
+        self._verdicts = defaultdict[str, set[Verdict]](set)  # By day. They are listed with the entries.
+        self._fullest: dict[tuple[Entry, ...], Entry | None] = {}
         # Nothing is overwritten, so a damaged blob's successor has a name of its own. The latest stands.
         mended = sorted(self.objects.names(MENDED))
         self._mended = {name.rpartition("_")[0].replace("_", "/"): f"{MENDED}/{name}" for name in mended}
@@ -188,10 +153,14 @@ class Archive:
 
     def ids(self) -> list[str]:
         """Return what tells it from others. It has two if two runs began it at once, or none before 0.8.0."""
-        return sorted(self.objects.names(IDS))
+        return sorted({name.partition(".")[0] for name in self.objects.names(IDS)})
 
     def make_id(self) -> None:
         self.objects.create(f"{IDS}/{UNSURE * self.objects.may_be_unmounted()}{os.urandom(8).hex()}", b"")
+
+    def renew_id(self, id_: str, today: str) -> None:
+        """Give its id a young copy, so that a rule which removes old objects leaves one."""
+        self.objects.add_beside(f"{IDS}/{id_}.{today}")
 
     def blob(self, blob: str) -> bytes:
         """Return a verified blob, with its checksum."""
@@ -217,8 +186,23 @@ class Archive:
         self.version(new)
         return new
 
+    def put_verdict(self, entry: Entry, word: Word) -> None:
+        """Record the operator's word on an entry's matrix, in place of any earlier one."""
+        known = self._verdicts[entry.day]
+        verdict = Verdict(max((one.number for one in known), default=0) + 1, word, entry)
+        self.objects.create(f"{VERDICTS}/{verdict.name}", b"")
+        self._verdicts[entry.day] = known | {verdict}
+
+    def words_on(self, entry: Entry) -> list[Word]:
+        """Return what has been said of an entry's matrix, oldest first. A later version needs a new word."""
+        return [one.word for one in sorted(self._verdicts[entry.day]) if one.entry.has_matrix_of(entry)]
+
+    def is_set_aside(self, entry: Entry) -> bool:
+        """Whether it is given only to an address that names its life."""
+        return self.words_on(entry)[-1:] not in ([], [Word.CHOSEN]) and entry.life != self.life
+
     def sync(self, day: str) -> None:
-        self.objects.sync([f"{BLOBS}/{day}", BLOBS, MENDED, ENTRIES, IDS])
+        self.objects.sync([f"{BLOBS}/{day}", BLOBS, MENDED, ENTRIES, IDS, VERDICTS])
 
     def blobs_of(self, entry: Entry, each: Callable[..., Iterable[Any]]) -> set[str]:
         return {ref.blob for ref in refs_of(self.version(entry).snapshot, self.part, each)}
@@ -233,13 +217,16 @@ class Archive:
             found = defaultdict(list)
             for entry in sorted(filter(None, map(Entry.parse, self.objects.names(ENTRIES)))):
                 found[entry.day].append(entry)
+            # Second, since a verdict is written before the entry that takes the deleted one's place.
+            for verdict in filter(None, map(Verdict.parse, self.objects.names(VERDICTS))):
+                self._verdicts[verdict.entry.day] = self._verdicts[verdict.entry.day] | {verdict}
             self._listing = time.monotonic(), dict(found)
         return self._listing[1]
 
     def entries_of(self, day: str) -> list[Entry]:
         """Return those that the address chooses."""
         own = self.all_entries().get(day, ())
-        return [entry for entry in own if self._life in ("", entry.life, cluster_of(entry.life))]
+        return [entry for entry in own if self.life in ("", entry.life, cluster_of(entry.life))]
 
     def entries(self) -> dict[str, list[Entry]]:
         return {day: own for day in self.all_entries() if (own := self.entries_of(day))}
@@ -267,29 +254,73 @@ class Archive:
         return lives
 
     def standing(self, entries: Iterable[Entry]) -> list[Entry]:
-        """Return the newest of each life of a day that no other has gone on from, the largest first."""
+        """Return the newest of each life of a day that is neither set aside nor gone on from."""
         newest = list({entry.life: entry for entry in sorted(entries)}.values())
-        origins = {entry.life: self.origin(entry) for entry in newest if len(newest) > 1}
+        heirs = [entry for entry in newest if len(newest) > 1 and self.words_on(entry)[-1:] != [Word.PASSED]]
+        origins = {entry.life: self.origin(entry) for entry in heirs}
 
         def is_hidden(entry: Entry) -> bool:
             return any(one and one.covers(entry) for life, one in origins.items() if life != entry.life)
 
         shown = [entry for entry in newest if not is_hidden(entry)] or newest  # Two may name each other.
+        shown = [entry for entry in shown if not self.is_set_aside(entry)]
         return sorted(shown, key=lambda entry: (entry.packets, entry.written_ms), reverse=True)
 
     def newest(self, day: str) -> list[Entry]:
-        """Return the entries that stand for a day. Its readers get the first, and are told of the rest."""
+        """Return the entries that stand for a day, of which there is at least one."""
         if not (own := self.entries_of(day)):
             raise NotFound(f"{self.address} has no version of {day}: `hypersum days` lists those that it has")
-        return self.standing(own)
+        if not (standing := self.standing(own)):
+            lives = " or ".join(map(self.life_text, {entry.life: entry for entry in own}.values()))
+            raise Undecided(
+                f"{self.address} lacks the version of {day} that has replaced its own: read another archive, "
+                f"or `archive --to` this one. To have what was set aside all the same, name {lives}"
+            )
+        return standing
+
+    def life_text(self, entry: Entry) -> str:
+        """Return the address of an entry's life, for an operator who must choose one."""
+        return f"{self.address}#{entry.life} ({entry.packets:,} packets)"
+
+    def for_readers(self, standing: list[Entry]) -> Entry:
+        """Return the only life that stands, or the one that has every file of the rest. Size says nothing."""
+        if (key := tuple(standing)) not in self._fullest:
+            latest = sorted(standing, key=lambda entry: entry.written_ms, reverse=True)
+            full = (one for one in latest if all(self._includes(one, other) for other in standing))
+            self._fullest[key] = next(full, None)
+        if entry := self._fullest[key]:
+            return entry
+        raise Undecided(
+            f"{(day := standing[0].day)} has several lives, and nothing says which is right: read "
+            f"{' or '.join(map(self.life_text, standing))}, or settle it for all readers with "
+            f"`hypersum archive {day} --choose --store ADDRESS#LIFE`"
+        )
+
+    def _includes(self, entry: Entry, other: Entry) -> bool:
+        """Whether it has each file of the other, which can't have left any of its own out on purpose."""
+        if entry == other:
+            return True
+        with suppress(Corrupt, NotFound):
+            own, theirs = (replace(self.version(one).snapshot, version=0) for one in (entry, other))
+            return goes_on_from(own, self.part, theirs, self.part) and (
+                not may_replace(other, self.origin(other), entry)
+                or goes_on_from(theirs, self.part, own, self.part)
+            )
+        return False
 
     def days(self) -> list[DayInfo]:
-        chosen = (self.newest(day)[0] for day in self.entries())
-        return [DayInfo(entry.day, entry.version, entry.packets) for entry in chosen]
+        """Return its days. One whose readers are refused has version 0, and no packets."""
+
+        def info(day: str) -> DayInfo:
+            with suppress(Undecided):
+                return DayInfo(day, (entry := self.entry(day)).version, entry.packets)
+            return DayInfo(day, 0, 0)
+
+        return [info(day) for day in self.entries()]
 
     def entry(self, day: str, version: int | None = None) -> Entry:
         """Return the one that a reader gets."""
-        return self._numbered(self.newest(day)[0], version)
+        return self._numbered(self.for_readers(self.newest(day)), version)
 
     def _numbered(self, newest: Entry, version: int | None) -> Entry:
         day = newest.day
@@ -299,7 +330,7 @@ class Archive:
         return newest if version is None else own[version]
 
     def manifest(self, day: str, *, version: int | None = None, so_far: bool = False) -> Manifest:
-        newest, *others = self.newest(day)
+        newest = self.for_readers(standing := self.newest(day))
         entry = self._numbered(newest, version)
         snapshot = (found := self.version(entry)).snapshot
         manifest = records.decode_manifest(self.part(snapshot.manifest), snapshot.manifest.ref)
@@ -323,7 +354,7 @@ class Archive:
             measured=snapshot.measured or Measured(lacks=_WITHOUT_BYTES),
             silences=last.silences,
             writers=last.writers,
-            other_lives={f"{self.address}#{other.life}": other.packets for other in others},
+            other_lives={f"{self.address}#{one.life}": one.packets for one in standing if one != newest},
         )
 
     def stretch(self, blob: str, offset: int, size: int) -> bytes:

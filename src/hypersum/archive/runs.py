@@ -6,14 +6,19 @@ from contextlib import suppress
 
 from msgspec import Struct
 
+from hypersum.archive.entries import Entry
 from hypersum.archive.lives import own_lives
 from hypersum.archive.objects import ArchiveFailure
-from hypersum.archive.reading import Archive, Entry
+from hypersum.archive.reading import Archive
 from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.periods import parse_day
 from hypersum.protocol import api
 
 BLOBS_AT_ONCE, DAYS_AT_ONCE = 16, 4
+
+
+class NoSuchDay(NotFound):
+    """The run was asked for no day that there is, which says nothing of the archive."""
 
 
 class Outcome(Struct):
@@ -28,6 +33,15 @@ class Outcome(Struct):
     error: str = ""
     elsewhere: bool = False  # It has expired into another archive, and this one has nothing of it.
     took_caveats: bool = False  # The cluster had the day, but had forgotten a withdrawal or a doubt.
+    set_aside: list[str] = []  # The archive's lives that the operator had deleted, and this one replaces.
+    undecided: str = ""  # Why the archive's readers are refused the day.
+    outdated: str = ""  # Set if the cluster serves a version that the archive has set aside.
+    aged_out: bool = False  # It has expired, and is older than the archive keeps objects.
+
+    @property
+    def warning(self) -> str:
+        """What the operator must settle, though the day didn't fail."""
+        return self.undecided or self.outdated
 
 
 def parse_range(days: str) -> tuple[str, str]:

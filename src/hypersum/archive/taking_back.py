@@ -13,14 +13,15 @@ from itertools import chain, count
 
 from msgspec.structs import replace
 
-from hypersum.archive.expiring import entry_of_expired
+from hypersum.archive.entries import Entry
+from hypersum.archive.expiring import alike_by_name, entry_of_expired
 from hypersum.archive.lives import branches_beside, own_lives
 from hypersum.archive.measures import fitting_measures
 from hypersum.archive.originals import NotLeft, Originals, copy_name
 from hypersum.archive.origins import with_latest_origin
 from hypersum.archive.reading import (
     Archive,
-    Entry,
+    Undecided,
     goes_on_from,
     mapped,
     receipts_of,
@@ -94,9 +95,11 @@ def _take_back(
     ):
         writer = _Writer(cluster, archive, pool, day.day, owner)
         signers = version.joined(day.marks).signed_off
+        source = version.snapshot.manifest.digest
         snapshot = writer.snapshot(replace(version.snapshot, version=number), signers)
         version = replace(version, snapshot=snapshot, taken_from=entry.name)
-        cluster.call(api.TakeBack(day.day, version, day.last_version, day.off_site), busy_s=120)
+        call = api.TakeBack(day.day, version, day.last_version, day.off_site)
+        cluster.call(replace(call, source=source, is_chosen=entry.life == archive.life), busy_s=120)
     outcome.version, outcome.copied_bytes = number, sum(writer.sizes)
 
 
@@ -160,7 +163,7 @@ def _has_lost_packets(day: api.HeldDay) -> bool:
 
 def _replacing_text(archive: Archive, pool: Executor, day: api.HeldDay) -> str:
     """A deletion takes all that is left, so it is named only if a whole entry can replace lost packets."""
-    for entry in archive.newest(day.day) if _has_lost_packets(day) else ():
+    for entry in archive.standing(archive.entries_of(day.day)) if _has_lost_packets(day) else ():
         with suppress(Corrupt, NotFound):
             archive.read_back(entry, pool.map)
             return (
@@ -212,16 +215,22 @@ def _chosen(archive: Archive, day: api.HeldDay) -> tuple[Entry, bool]:
     if own and (not day.lacks_marks or any(entry.digest == gone.digest for entry in entries)):
         heirs = archive.lives_after(gone._replace(life=own.life), entries)
         branches = branches_beside(archive, own.life, entries) - heirs
-        choices = [own] * (own in archive.entries_of(day.day))
-        if choices := choices + [
-            entry for entry in archive.newest(day.day) if entry.life in heirs | branches
-        ]:
+        offered = archive.entries_of(day.day)
+        choices = [own] * (own in offered and not archive.is_set_aside(own))
+        if choices := choices + [one for one in archive.standing(offered) if one.life in heirs | branches]:
             entry = _only(archive, choices)
             if entry.life in branches:
                 _require_files(archive, entry, own)
-            return entry, (entry.life, entry.version) == (own.life, gone.version)
+            is_proven = day.off_site_files or any(one.digest == gone.digest for one in entries)
+            return entry, bool(is_proven) and (entry.life, entry.version) == (own.life, gone.version)
+    if not (own or day.lacks_marks) and (alike := alike_by_name(archive, day)):
+        raise Undecided(
+            f"it has expired as {day.off_site}, and nothing shows that this archive's version has the same "
+            f"files. Take it from the home, or, if the site has not gone back to old disks or a backup since "
+            f"that day, from {archive.life_text(alike)}"
+        )
     raise NotFound(
-        f"it has expired into an archive as {day.off_site}, which this address lacks. "
+        f"it has expired into an archive as {day.off_site}, which this address lacks or has set aside. "
         f"To take another copy instead, first run `hypersum delete {day.day} --give-up`"
     )
 
@@ -238,7 +247,7 @@ def _require_files(archive: Archive, entry: Entry, own: Entry) -> None:
 
 def _only(archive: Archive, entries: list[Entry]) -> Entry:
     if len(entries) > 1:
-        choices = " or ".join(f"{archive.address}#{e.life} ({e.packets:,} packets)" for e in entries)
+        choices = " or ".join(map(archive.life_text, entries))
         raise HypersumError(f"the archive has it from several clusters or lives: take it from {choices}")
     return entries[0]
 

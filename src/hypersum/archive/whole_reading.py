@@ -5,7 +5,8 @@ from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Iterable
 from typing import Any
 
-from hypersum.archive.reading import Archive, Entry
+from hypersum.archive.entries import Entry
+from hypersum.archive.reading import Archive
 
 KEPT_BYTES = 2**29  # Of the blobs that were read last, since one holds many tiles.
 

@@ -47,7 +47,7 @@ KINDS = (  # Those of `judge`, each of which has a metric.
         "full-disk",
         "unfit-file",
     ),
-    *("slow-node", "wrong-clock", "settings", "certificate", "lagging-tap", "silent-tap"),
+    *("slow-node", "wrong-clock", "settings", "certificate", "lagging-tap", "silent-tap", "archive"),
 )
 
 
@@ -129,6 +129,8 @@ def judge(status: api.ClusterStatus, taps: Sequence[api.Tap], now_s: float) -> l
         *_certificates(status, now_s),
         *_keys(status),
     ]
+    for place, trouble in status.archive_troubles.items():
+        reasons.append(Reason(Severity.WARNING, "archive", f"the last `archive` run to {place}: {trouble}"))
     silent = [tap for tap in taps if tap.listed and now_s - tap.last_heard_s > SILENT_TAP_S]
     for heard, span in (True, f"for {SILENT_TAP_S // 3600} hours"), (False, "yet"):
         if names := [tap.name for tap in silent if bool(tap.last_heard_s) == heard]:

@@ -11,8 +11,9 @@ from functools import partial
 from time import monotonic
 from typing import Any, Protocol, TypeVar, cast
 
+from hypersum.control.calls import archive_records
 from hypersum.control.calls.admin import Admin
-from hypersum.control.calls.archiving import HOME, Archiving
+from hypersum.control.calls.archiving import Archiving
 from hypersum.control.calls.days import Days
 from hypersum.control.calls.delete_and_salvage import Losses
 from hypersum.control.calls.expired_files import ExpiredFiles
@@ -86,6 +87,7 @@ CALLS: tuple[type[api.Call[Any]], ...] = (
     *(api.ListTaps, api.Publish, api.Rebuild, api.SetTap, api.CreateToken, api.ListTokens, api.RevokeToken),
     *(api.Backup, api.Drain, api.Delete, api.Salvage, api.Discard, api.RevokeMachine, api.RequireMatrix),
     *(api.ListVersions, api.Expire, api.HoldBlobs, api.TakeBack, api.TakeCaveats, api.GetHome, api.SetHome),
+    *(api.TakeTaps, api.NoteRun),
 )
 
 
@@ -146,7 +148,9 @@ class Coordinator:
         self.readers = readers = Readers()
         self._days = days = Days(term, index, self.rounds, self.measurer, doubts, self.janitor.room, readers)
         losses = Losses(term.state, index, self.rounds, self.measurer, self.janitor.redundancy)
-        archiving = Archiving(term, index, self.rounds, self.janitor.redundancy, doubts, home)
+        self._archiving = archiving = Archiving(
+            term, index, self.rounds, self.janitor.redundancy, doubts, home
+        )
         self._migration = new_migration(term, self.heartbeats, index, journal, pieces)
         self._opening = Opening(term, self.heartbeats, doubts)
         orphans = Orphans(term, index, pieces)
@@ -192,9 +196,11 @@ class Coordinator:
             api.HoldBlobs: archiving.hold_blobs,
             api.TakeBack: archiving.take_back,
             api.TakeCaveats: archiving.take_caveats,
+            api.TakeTaps: archiving.take_taps,
+            api.NoteRun: archiving.note_run,
             api.RequireMatrix: archiving.require_matrix,
             api.Drain: self._drain,
-            api.Delete: losses.delete,
+            api.Delete: partial(archiving.delete, losses.delete),
             api.Salvage: losses.salvage,
             api.Discard: self.janitor.discard,
         }
@@ -218,7 +224,7 @@ class Coordinator:
         )
         doubts = Doubts(term, await commits.catalog.read(DOUBT))
         decisions = Decisions(term, await commits.catalog.read(DECIDED))
-        home = await commits.catalog.read(HOME)
+        home = await commits.catalog.read(archive_records.PREFIX)
         return cls(term, index, journal, pieces, doubts, decisions, home, admin_token, new_migration)
 
     async def run(self) -> None:
@@ -439,6 +445,7 @@ class Coordinator:
             closes=self._days.closes(),
             slow=state.slowness.named,
             empty_disks=self.heartbeats.empty_disks(),
+            archive_troubles=self._archiving.troubles(),
             next=following,
         )
 

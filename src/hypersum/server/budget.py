@@ -33,6 +33,7 @@ LARGE_CALL_BYTES = {
     uploads.SendBundle.route(): 2 * uploads.BUNDLE_FILES * uploads.TINY_BYTES,
     api.AskForRoom.route(): 4 * MAX_FRAMING_BYTES,
     api.SetTap.route(): 4 * MIB,
+    api.TakeTaps.route(): 4 * MIB,
     api.Recount.route(): 32 * MIB,  # No receipt has over 8 MiB in the catalog.
     api.Restore.route(): 1024 * MIB,
     "/v1/captures": 8 * MIB,

@@ -244,28 +244,41 @@ class Store(Public):
         return self._source.days()
 
     def archive(
-        self, days: Days, *, to: str | PathLike[str], check: bool = False, expire_here: bool = False
+        self,
+        days: Days,
+        *,
+        to: str | PathLike[str],
+        check: bool = False,
+        expire_here: bool = False,
+        age_rule_days: int = 0,
     ) -> "list[Outcome]":
         """Copy a cluster's days, as `hypersum archive DAYS --to` does. Raises at the end if one failed."""
-        from hypersum.archive import copying, reading
+        from hypersum.archive import copying, reporting
         from hypersum.client.cluster import Cluster
 
         with Cluster(self._path) as cluster:
             return copying.all_sound(
-                copying.copy_days(
-                    cluster, _name(days), reading.Archive(str(to)), check=check, expire_here=expire_here
+                reporting.copy_and_report(
+                    cluster,
+                    _name(days),
+                    str(to),
+                    check=check,
+                    expire_here=expire_here,
+                    age_rule_days=age_rule_days,
                 )
             )
 
     def take_back(self, days: Days, *, source: str | PathLike[str]) -> "list[Outcome]":
         """Give a cluster days from an archive, as `hypersum archive DAYS --from` does."""
-        from hypersum.archive import copying, reading, taking_back
+        from hypersum.archive import copying, reading, taking_back, taps
         from hypersum.client.cluster import Cluster
 
         with Cluster(self._path) as cluster:
-            return copying.all_sound(
-                taking_back.take_days_back(cluster, _name(days), reading.Archive(str(source)))
+            outcomes = taking_back.take_days_back(
+                cluster, _name(days), archive := reading.Archive(str(source))
             )
+            taps.take_taps_back(cluster, archive)
+            return copying.all_sound(outcomes)
 
     def day(
         self,

@@ -1,15 +1,17 @@
 """The coordinator's part in archiving. It never touches the archive: `hypersum archive` carries the blobs."""
 
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 
 from msgspec.structs import replace
 
 from hypersum.control.audit.copy_check import require_whole
 from hypersum.control.audit.findings import Redundancy
+from hypersum.control.calls.archive_records import HOME, Runs, Versions
 from hypersum.control.calls.days import allowed_silences
 from hypersum.control.calls.readers import Steps, page
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.state.incomplete_days import Doubts
+from hypersum.control.state.tables import TAPS_SET
 from hypersum.control.state.term import Term
 from hypersum.errors import Busy, Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.periods import DAY_S, start_s
@@ -23,7 +25,6 @@ from hypersum.store.index import DayIndex
 from hypersum.work.pages import read_manifest
 from hypersum.work.round import read_contents
 
-HOME = "archive-home"
 KEPT_MENDINGS = 16  # After so many in a row, an archive must have had one of them to mend the day again.
 _LEASE = OpenUpload("", (), resumable=True)
 
@@ -42,6 +43,44 @@ class Archiving:
         self._redundancy, self._doubts = redundancy, doubts
         self._cluster = records.digest(term.follower.cluster_name.encode()).hex()[:12]
         self._home = records.decode(entries[HOME], api.Home) if HOME in entries else None
+        self._versions, self._runs = Versions(term, entries), Runs(term, entries)
+
+    @property
+    def _home_place(self) -> str:
+        return self._home.place if self._home else ""
+
+    async def note_run(self, call: api.NoteRun) -> None:
+        self._runs.note(call, self._home_place)
+
+    def troubles(self) -> dict[str, str]:
+        """Return why runs fail, by the places of their archives."""
+        return self._runs.troubles(self._home_place)
+
+    async def delete(
+        self, carry_out: Callable[[api.Delete], Awaitable[api.Deletion]], call: api.Delete
+    ) -> api.Deletion:
+        """Have a day deleted, and note that for archives. To clear a damaged day rejects nothing of it."""
+        before = self._index.day(call.day)
+        is_whole = before.receipts and not (call.give_up or self._redundancy.usage(before).lost_count)
+        deletion = await carry_out(call)
+        if is_whole and not (call.dry_run or call.captures_only):
+            self._versions.discard(before)
+        return deletion
+
+    async def take_taps(self, call: api.TakeTaps) -> list[api.Tap]:
+        term = self._term
+        marks = await term.commits.catalog.read(TAPS_SET)  # Of taps that an earlier release retired too.
+
+        def joined(new: api.Tap, own: api.Tap) -> api.Tap:
+            is_later = new.set_s > own.set_s or not (own.is_set or TAPS_SET + own.name in marks)
+            return new.over(own).as_set(own) if is_later else own.over(new)
+
+        pairs = ((new, term.state.taps.get(new.name, api.Tap(new.name, False, 0))) for new in call.taps)
+        if taken := tuple(tap for new, own in pairs if (tap := joined(new, own)) != own):
+            term.handle(api.TakeTaps(taken))
+            at = replace(now := term.witness, commit=now.commit + 1)
+            term.commits.stage({TAPS_SET + tap.name: at for tap in taken})
+        return list(taken)
 
     async def get_home(self, _: api.GetHome) -> api.Home | None:
         return self._home
@@ -85,6 +124,8 @@ class Archiving:
     def _held(self, day: Day) -> api.HeldDay:
         marks = self._marks(day)
         held = api.HeldDay(day.day, day.last_version, day.receipts > 0, day.off_site, marks=marks)
+        held = replace(held, replaces=self._versions.replaced_by(day))
+        self._versions.give(day)
         if not (own := day.publication):
             lacks_marks = bool(day.off_site) and day.erased is None
             return replace(held, lacks_marks=lacks_marks, off_site_files=day.off_site_files)
@@ -127,6 +168,7 @@ class Archiving:
         if not (home := self._home) or home.id != call.archive:
             raise HypersumError(f"{call.day} stays, since days now expire into another archive")
         self._rounds.forget(call.day)
+        self._versions.expire(self._index.day(call.day))
         self._index.expire(call.day, call.entry, call.files)
         if call.day in home.elsewhere:
             self._put_home(replace(home, elsewhere=tuple(day for day in home.elsewhere if day != call.day)))
@@ -191,6 +233,7 @@ class Archiving:
         if call.mends:
             day = _mended(day, snapshot, term.now_s())
         else:
+            self._versions.take_back(day, call.source, is_chosen=call.is_chosen)
             day = replace(day, doubtful=day.doubtful or self._doubts.covers_copy(day, manifest.created_s))
             day = _taken_back(day, call.version.joined(self._marks(day)), manifest, term.now_s())
         self._rounds.forget(name)

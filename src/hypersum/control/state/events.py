@@ -150,7 +150,7 @@ Event = (
         | Emptied
     )
     | (SlotsPlanned | StraysFound | GroupAudited | OwnersListed)
-    | (TapHeard | api.SetTap | TokenMade | api.RevokeToken | Resumed | CloseAwaited | BandsCut)
+    | (TapHeard | api.SetTap | api.TakeTaps | TokenMade | api.RevokeToken | Resumed | CloseAwaited | BandsCut)
     | (Founded | ClaimsTrusted | Proven)
 )
 

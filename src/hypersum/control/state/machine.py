@@ -240,7 +240,9 @@ class State:
             case events.OwnersListed():
                 return () if self.halted else self._raise_watermark(event)
             case api.SetTap():
-                return tables.on_tap_set(event)
+                return tables.on_tap_set(event, self.clock.now_s(steady_s))
+            case api.TakeTaps():
+                return tables.on_taps_given(event.taps)
             case events.TokenMade():
                 return tables.on_token(event.grant)
             case api.RevokeToken():

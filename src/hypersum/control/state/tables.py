@@ -3,7 +3,7 @@
 Part of `State`, with no I/O. Each change to memory yields the same change for the catalog.
 """
 
-from collections.abc import Iterator, Mapping, Set
+from collections.abc import Iterable, Iterator, Mapping, Set
 from logging import INFO
 from typing import TypeVar
 
@@ -231,7 +231,7 @@ class Tables:
         if abs(now_s - tap.last_heard_s) > TAP_HEARD_S:
             yield from self._put_taps(replace(tap, last_heard_s=now_s))
 
-    def on_tap_set(self, call: api.SetTap) -> Iterator[Effect]:
+    def on_tap_set(self, call: api.SetTap, now_s: float) -> Iterator[Effect]:
         names = call.tap, *call.others
         if not call.listed and (unknown := [name for name in names if name not in self.taps]):
             raise NotFound(f"there is no tap {unknown[0]!r}: see `hypersum tap list`")
@@ -240,7 +240,13 @@ class Tables:
             taps = (replace(tap, silence_s=call.silence_s, silence_set=True) for tap in taps)
         if call.writers:
             taps = (replace(tap, writers=call.writers) for tap in taps)
-        yield from self._put_taps(*(replace(tap, listed=call.listed) for tap in taps))
+        # Each word is dated after the last, whatever the clocks say: see `archive/taps.py`.
+        yield from self.on_taps_given(
+            replace(t, listed=call.listed, set_s=max(now_s, t.set_s + 0.001)) for t in taps
+        )
+
+    def on_taps_given(self, taps: Iterable[api.Tap]) -> Iterator[Effect]:
+        yield from self._put_taps(*taps)
         self.listed_taps = self._listed_taps()
 
     def _listed_taps(self) -> Set[str]:

@@ -9,6 +9,7 @@ from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import Measured
 from hypersum.protocol.api.calls import Call, Change, Day, Name
 from hypersum.protocol.api.days import MatrixChange
+from hypersum.protocol.api.taps import Tap
 
 
 class Marks(Struct, frozen=True, omit_defaults=True):
@@ -126,6 +127,7 @@ class HeldDay(Struct, frozen=True, omit_defaults=True):
     )
     at_ms: int = 0  # When all this was so, by the cluster's clock.
     off_site_files: bytes = b""  # As in `Day`.
+    replaces: tuple[bytes, ...] = ()  # The manifests' digests of the deleted versions that it stands for.
 
 
 class Home(Struct, frozen=True, omit_defaults=True):
@@ -200,3 +202,28 @@ class TakeBack(MatrixChange[None], frozen=True):
     last_version: int  # This and the next are what the caller knew of the day when it chose the version.
     off_site: str
     mends: bytes = b""  # Or the day isn't empty, and this is the manifest's digest of its damaged equal.
+    source: Annotated[bytes, Meta(max_length=32)] = b""  # The digest of the manifest that it is a copy of.
+    is_chosen: bool = False  # The operator has named its life.
+
+
+class TakeTaps(Change[list[Tap]], frozen=True):
+    """Take each of an archive's words on taps that is later than the cluster's. Return those taken."""
+
+    taps: Annotated[tuple[Tap, ...], Meta(max_length=10_000)]
+
+    @property
+    def subject(self) -> tuple[str, ...]:
+        return ("taps",)
+
+
+LINE_CHARS = 2000
+_Line = Annotated[str, Meta(max_length=LINE_CHARS, pattern=r"\A[^\x00-\x1f\x7f-\x9f]*\Z")]
+
+
+class NoteRun(Call[None], frozen=True):
+    """Say that a run which copies days to this place begins or has ended, for `health`."""
+
+    role = "read"
+    place: _Line
+    ended: bool
+    trouble: _Line | None = None  # Empty if it went well, and None if it had nothing to try.

@@ -3,6 +3,7 @@
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from hypersum.plan.manifest import MAX_WRITERS
 from hypersum.protocol.api.calls import (
@@ -44,6 +45,25 @@ class Tap(Struct, frozen=True):
     silence_s: int = 0  # The operator's word that its link falls silent for so long. No shorter gap is told.
     silence_set: bool = False  # So 0 is the operator's word too, which goes before an archive's.
     writers: int = 0  # How many files it writes at once. 0 if the operator has never said, which means one.
+    set_s: float = 0  # When an operator last listed or retired it, unless that was before release 0.10.0.
+
+    @property
+    def is_set(self) -> bool:
+        """Whether an operator has said anything of it. Otherwise it has only sent."""
+        return self.as_set() != Tap(self.name, False, 0)
+
+    def as_set(self, heard: "Tap | None" = None) -> "Tap":
+        """Return the operator's word on it, with what a cluster has `heard` of it."""
+        own = heard or Tap(self.name, False, 0)
+        return replace(
+            self, last_heard_s=own.last_heard_s, newest_packet_s=own.newest_packet_s, live=own.live
+        )
+
+    def over(self, earlier: "Tap") -> "Tap":
+        """Return it with each setting of an earlier word that it says nothing of."""
+        silence = earlier if self.given_silence_s is None else self
+        writers = self.writers or earlier.writers
+        return replace(self, silence_s=silence.silence_s, silence_set=silence.silence_set, writers=writers)
 
     @property
     def given_silence_s(self) -> int | None:

@@ -1,0 +1,60 @@
+# Which life of a day an archive's readers get
+
+## The problem
+
+Up to 0.9.0, readers got the life with the most packets, and a caveat that named the others. That kept one late file from hiding a whole day. But an operator who deleted a day and sent it again without a wrong file had made a smaller life on purpose. A trial of the manual showed it: once that day expired, its only record answered 25,000 packets for 20,000, and said only that it "may be incomplete".
+
+Three histories leave the same two lives in an archive, the second with a subset of the first one's files:
+
+1. The day was deleted, and sent again without a wrong file. The second is right.
+2. The day was lost, deleted for that reason, and partly sent again. The first is right.
+3. The day was deleted to make room, as `health` advises, and a late file came. The first is right.
+
+So no rule on sizes, dates or files can tell them apart. Only the cluster knows, and only at the time.
+
+## Options
+
+They were weighed by reasoning, and against the histories in `tests/site/`. Only the last was built.
+
+| Option | Where it fails |
+| --- | --- |
+| The largest (last in ee06403b) | 1, and any later command that takes a file out of a day |
+| The newest | 2 and 3, a new cluster's late file, and a site that went back to old disks |
+| The first, until somebody says otherwise | 1 in archives of earlier releases. And a small early life would hide a nearly whole one |
+| A deletion ends every earlier life of its cluster | A life's name is used again after a site has gone back, so it also ends files that the operator no longer saw. It misses the life in another cluster that the day had been taken from |
+| The replacement's entry names what it replaces | A second archive that misses the replacement goes on serving the deleted day. And old archives still need some other way to say it |
+| A deletion names the manifests that the cluster still keeps | Versions are kept for an hour, so a nightly archive often has an older one |
+| **A deletion names the manifests that archives were told of. A run turns that into verdicts. Without a word or a proof, readers are refused** | Chosen |
+
+## The rule
+
+- The catalog notes the digest of each manifest that it tells a run of, or takes back (`control/calls/archive_records.py`). No two matrices share one, in any history or archive.
+- `delete` of a day that has lost nothing *discards* those. With `--give-up`, or after a loss, it discards none. That settles 1 and 2.
+- They count as *replaced* once the new day is published by `publish`, or signed off by its taps. A day that merely fell due replaces nothing, which settles 3.
+- Taking the day back undoes the deletion, unless the address names a life. Otherwise a day that was deleted for room and came back from a stale archive would push the home's later version aside. The first design had that fault.
+- Before it copies anything of the day, a run writes a *verdict* on each life that ends with a replaced manifest. So a run that is cut short leaves a refusal, and never the deleted day.
+- `archive --choose` writes verdicts too. It needs no cluster, and is what every refusal names.
+- Of several lives that stand, readers get one only if it has every file of the others, and no deletion of it can lie in their past. At first that looked only at a life's own number. Then a new cluster that took a replacement back, as life 0, let the deleted day win again, so its origin counts too.
+
+A command that publishes a smaller version on purpose need only call `Versions.discard` before it does. `test_a_smaller_version_of_the_same_life_stands_if_it_names_what_it_replaces` shows the archive's half of that.
+
+## Costs, and what is left
+
+- Where lives really differ, readers were answered with a caveat and are now refused until somebody chooses. `days` has no place for "unknown", so it lists such a day with version 0, no packets and a caveat.
+- Until the first run after the replacement, an archive serves the deleted day. A deletion with no replacement never reaches it: to delete old days for room must stay safe.
+- An operator who deletes a day for room, and then runs `publish` on a late file of it, has replaced it. The run says so, and `--choose` undoes it.
+- A loss that no audit has found yet counts as none.
+- The catalog has one more key for each archived day, of 16 bytes a version, and at most 64 versions.
+- Release 0.9.0 reads no verdicts, and still gives the largest life.
+
+## Changed tests
+
+None of these changed a limit, a workload or a seed.
+
+| Test | Change |
+| --- | --- |
+| `test_a_small_late_day_hides_no_whole_one`, `test_a_site_that_went_back_to_old_disks_hides_nothing_that_it_had_archived`, `test_a_file_hides_no_other_that_begins_with_the_same_packet` | They expected the largest life and a caveat. They now demand a refusal that names each life. The first two still check every cell of both |
+| `test_a_withdrawal_that_followed_a_take_back_outlasts_going_back_to_before_the_expiry` | It demands that refusal, and the withdrawal in both lives, where it looked at one |
+| `test_a_life_that_was_deleted_does_not_hide_the_one_that_was_taken_back_instead` | It accepted the deleted life with the right one in a caveat. It now demands the right one |
+| `test_nor_does_an_expired_day_come_back_as_such_a_matrix[0.8.0]` | It was O705's expected failure, and passes |
+| `test_a_day_stays_the_same_day_through_any_order_of_its_life` | It accepted the right files in any life. Now a plain reader must get them, and may be refused only after a roll-back or an undone deletion. It has three more steps, so each seed draws another history: a correction, a word on a tap, and the removal of old ids. It verifies every life at the end, where it verified one. Its seed 10 found that a site which went back to before a deletion served the deleted day while its runs said nothing. They now say so, and the model accepts that only after a deletion and a roll-back |

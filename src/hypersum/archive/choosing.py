@@ -1,0 +1,44 @@
+"""Writes the operator's word on a day's lives into an archive. See journal/archive-lives.md."""
+
+from collections.abc import Collection
+from contextlib import suppress
+
+from hypersum.archive.entries import Entry, Word, entry_of, trunk_of
+from hypersum.archive.reading import Archive
+from hypersum.errors import Corrupt, HypersumError, NotFound
+from hypersum.protocol import api
+
+
+def set_aside_replaced(archive: Archive, day: api.HeldDay, entries: Collection[Entry]) -> list[str]:
+    """Set aside each life that ends with a version which the operator has replaced, and return those.
+
+    That is done once for a matrix, so a later `choose` stands.
+    """
+    if not (day.replaces and (own := entry_of(day))):
+        return []
+    found = []
+    for entry in {entry.life: entry for entry in entries}.values():
+        is_own = entry._replace(life=trunk_of(entry.life)).has_matrix_of(
+            own._replace(life=trunk_of(own.life))
+        )
+        if not (is_own or Word.DELETED in archive.words_on(entry)):
+            with suppress(Corrupt, NotFound):  # It goes on standing, so its readers are refused.
+                found += [entry] * (archive.version(entry).snapshot.manifest.digest in day.replaces)
+    for entry in found:
+        archive.put_verdict(entry, Word.DELETED)
+    return [entry.life for entry in found]
+
+
+def choose(archive: Archive, day: str) -> Entry:
+    """Make the life that the archive's address names the one that readers get, and return its entry."""
+    newest = {entry.life: entry for entry in archive.all_entries().get(day, ())}
+    if not (chosen := newest.pop(archive.life, None)):
+        lives = " or ".join(map(archive.life_text, newest.values()))
+        raise HypersumError(f"choose {lives}" if lives else f"{archive.address} has no version of {day}")
+    archive.version(chosen)
+    # If this is cut short, none stands, or the old answer does.
+    for entry in newest.values():
+        archive.put_verdict(entry, Word.PASSED)
+    archive.put_verdict(chosen, Word.CHOSEN)
+    archive.sync(day)
+    return chosen

@@ -1,0 +1,244 @@
+"""Which of a day's lives readers get: by the operator's word, by proof, or none."""
+
+import itertools
+import json
+import shutil
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.archive.choosing import choose, set_aside_replaced
+from hypersum.archive.objects import ArchiveFailure
+from hypersum.archive.reading import Archive, Undecided
+from hypersum.errors import HypersumError, NotFound
+from hypersum.protocol import api
+from tests.client.commands import Traffic, cells_of, run, wait_for
+from tests.site.archives import Site, view
+from tests.support.site.archive_damage import lose, tile_blobs
+
+NUMBERS = itertools.count(1)
+
+
+@pytest.fixture(scope="module")
+def site(start_module_cluster):
+    return Site(start_module_cluster)
+
+
+@pytest.fixture(scope="module")
+def new(start_module_cluster):
+    return Site(start_module_cluster)
+
+
+@pytest.fixture
+def day():
+    return f"2026-10-{next(NUMBERS):02}"
+
+
+def first_life(place, day):
+    return f"{place}#{min(Archive(place).entries_of(day), key=lambda entry: entry.written_ms).life}"
+
+
+def correct(site, day, *places):
+    """Archive a day with a wrong file, delete it, and send it again without. Return the cells of both."""
+    wrong = site.send(day, 1, 2)
+    for place in places:
+        site.archive(day, place)
+    site.call(api.Delete(day))
+    return wrong, site.send(day, 1)
+
+
+def is_refused(place, day):
+    with pytest.raises(Undecided):
+        cells_of(place, day)
+    return [(one.version, one.packets) for one in Archive(place).days() if one.day == day] == [(0, 0)]
+
+
+def test_a_deleted_day_gives_way_to_its_replacement_for_readers_and_new_sites(site, new, day, tmp_path):
+    wrong, right = correct(site, day, tmp_path)
+    assert cells_of(tmp_path, day) == wrong  # No run has told it yet.
+    site.restart(lambda _: None)
+    assert [len(site.archive(day, tmp_path).set_aside) for _ in "12"] == [1, 0]
+    site.expire(day, tmp_path)
+    new.take_back(day, tmp_path)
+    new.archive(day, tmp_path)
+    assert cells_of(tmp_path, day) == cells_of(new.store, day) == right
+    assert not view(tmp_path, day).manifests[day].other_lives
+    assert cells_of(first_life(tmp_path, day), day) == wrong
+
+
+def test_so_does_an_earlier_version_that_the_cluster_no_longer_keeps(start_cluster, day, tmp_path):
+    site = Site(lambda count, **settings: start_cluster(count, keep_versions_s=0, **settings))
+    site.send(day, 1, 2)
+    version = site.archive(day, tmp_path).version
+    site.send(day, 3)
+
+    def is_pruned():
+        try:
+            site.call(api.FindManifest(day, version))
+        except NotFound:
+            return True
+
+    wait_for(is_pruned, "the first version's end")
+    site.call(api.Delete(day))
+    right = site.send(day, 1)
+    site.archive(day, tmp_path)
+    assert cells_of(tmp_path, day) == right
+
+
+def test_and_the_life_that_a_deleted_day_had_been_taken_from(site, new, day, tmp_path):
+    site.send(day, 1, 2)
+    site.archive(day, tmp_path)
+    new.take_back(day, tmp_path)
+    new.call(api.Delete(day))
+    right = new.send(day, 1)
+    new.archive(day, tmp_path)
+    assert cells_of(tmp_path, day) == right
+
+
+def test_a_second_archive_that_has_missed_the_replacement_gives_no_deleted_day(site, new, day, tmp_path):
+    _, right = correct(site, day, second := tmp_path / "second")
+    site.expire(day, home := tmp_path / "home")
+    assert site.outcomes(day, second)[day].error and is_refused(second, day)
+    with pytest.raises(HypersumError, match="has replaced its own"):
+        new.take_back(day, second)
+    site.take_back(day, home)
+    site.archive(day, second)
+    assert cells_of(second, day) == right
+
+
+def test_nor_does_one_whose_run_is_cut_short(site, day, tmp_path):
+    correct(site, day, tmp_path)
+    with patch.object(Archive, "put_blob", side_effect=ArchiveFailure), pytest.raises(ArchiveFailure):
+        site.archive(day, tmp_path)
+    assert is_refused(tmp_path, day)
+
+
+def test_a_site_that_goes_back_to_before_the_deletion_revives_nothing(site, day, tmp_path):
+    site.send(day, 1, 2)
+    site.archive(day, place := tmp_path / "archive")
+    go_back = site.image(tmp_path / "image")
+    _, right = correct(site, day)
+    site.archive(day, place)
+    go_back()
+    site.call(api.SignOff("tap1", day))
+    site.drop_captures(day)
+    outcome = site.archive(day, place, expire_here=True)
+    assert outcome.stays and outcome.outdated and cells_of(place, day) == right
+    site.send(day, 3)
+    assert site.archive(day, place).undecided and is_refused(place, day)
+
+
+def test_a_deletion_says_nothing_of_files_that_the_site_had_forgotten(site, day, tmp_path):
+    site.send(day, 1)
+    go_back = site.image(tmp_path / "image")
+    site.send(day, 2)
+    site.archive(day, place := tmp_path / "archive")
+    go_back()
+    site.send(day, 3)  # It has the number and the total of the archive's.
+    site.call(api.Delete(day))
+    site.send(day, 1)
+    assert site.archive(day, place).undecided and is_refused(place, day)
+
+
+def test_a_day_that_is_deleted_to_make_room_stays_in_the_archive_and_comes_back(site, day, tmp_path):
+    site.send(day, 1)
+    site.archive(day, stale := tmp_path / "stale")
+    whole = site.send(day, 1, 2)
+    site.archive(day, place := tmp_path / "archive")
+    site.call(api.Delete(day))
+    site.archive(day, place, check=True)
+    assert cells_of(place, day) == whole
+    site.take_back(day, stale)
+    assert not site.archive(day, place).set_aside and is_refused(place, day)
+
+
+@pytest.mark.parametrize("word", ["a sign-off", "publish", "none"])
+def test_a_late_file_replaces_such_a_day_only_on_somebodys_word(start_cluster, day, tmp_path, word):
+    site = Site(lambda count, **settings: start_cluster(count, publish_after_s=0, **settings))
+    site.send(day, 1, 2)
+    site.archive(day, tmp_path)
+    site.call(api.Delete(day))
+    site.client.upload("tap3", "late", (late := Traffic(day, 10, 3)).pcap())
+    wait_for(site.client.days, "the day falls due")
+    assert site.archive(day, tmp_path).undecided and is_refused(tmp_path, day)
+    if word == "none":
+        site.expire(day, tmp_path)
+        site.take_back(day, f"{tmp_path}#{Archive(tmp_path).newest(day)[-1].life}")
+        assert site.archive(day, tmp_path).undecided
+    else:
+        site.call(api.Publish(day) if word == "publish" else api.SignOff("tap3", day))
+        assert not site.archive(day, tmp_path).undecided and cells_of(tmp_path, day) == late.cells()
+
+
+@pytest.mark.parametrize("loss", ["tiles", "the home"])
+@pytest.mark.parametrize("refilled", [(1,), (1, 2)], ids=["partly", "wholly"])
+def test_a_lost_day_that_is_refilled_hides_no_file(site, day, tmp_path, loss, refilled):
+    whole = site.send(day, 1, 2)
+    site.archive(day, place := tmp_path / "archive")
+    if loss == "tiles":
+        site.drop_captures(day)
+        lose(site, day, tile_blobs(site, day))
+    else:
+        site.expire(day, tmp_path / "home")
+    site.call(api.Delete(day, give_up=loss == "the home"))
+    site.send(day, *refilled)
+    assert not site.archive(day, place).set_aside
+    assert is_refused(place, day) if refilled == (1,) else cells_of(place, day) == whole
+
+
+def test_readers_need_no_word_where_one_life_has_every_file_and_nothing_was_deleted(site, new, day, tmp_path):
+    go_back = site.image(tmp_path / "image")
+    whole = site.send(day, 1, 2)
+    site.archive(day, place := tmp_path / "archive")
+    go_back()
+    for one in site, new:
+        one.send(day, 1)
+        assert not one.archive(day, place).undecided
+    assert cells_of(place, day) == whole and len(view(place, day).manifests[day].other_lives) == 2
+
+
+def test_what_an_earlier_release_replaced_is_refused_until_the_operator_chooses(site, new, day, tmp_path):
+    wrong, right = correct(site, day, tmp_path)
+    site.archive(day, tmp_path)
+    shutil.rmtree(tmp_path / "verdicts")  # It wrote just the same, but for these.
+    deleted, replacement = (f"{tmp_path}#{entry.life}" for entry in Archive(tmp_path).newest(day))
+    assert "--choose" in run("top", day, "--store", tmp_path, code=1).err
+    listed = run("days", "--json", "--store", tmp_path)
+    [row] = json.loads(listed.out)
+    assert (row["version"], row["packets"]) == (0, 0) and replacement in row["caveats"][0]["text"]
+    new.take_back(day, replacement)
+    assert new.archive(day, tmp_path).undecided and is_refused(tmp_path, day)
+    assert replacement in run("archive", day, "--choose", "--store", tmp_path, code=1).err
+    for life, cells in (deleted, wrong), (replacement, right):
+        run("archive", day, "--choose", "--store", life)
+        assert cells_of(tmp_path, day) == cells and not view(tmp_path, day).manifests[day].other_lives
+
+
+def test_a_choice_undoes_a_deletion_and_no_later_run_undoes_the_choice(site, day, tmp_path):
+    whole, _ = correct(site, day, tmp_path)
+    site.expire(day, tmp_path)
+    choose(Archive(first_life(tmp_path, day)), day)
+    site.archive(day, tmp_path)
+    assert cells_of(tmp_path, day) == whole
+    with pytest.raises(HypersumError, match="set aside"):
+        site.take_back(day, tmp_path)
+    site.call(api.Delete(day, give_up=True))
+    site.take_back(day, tmp_path)
+    cells = whole + site.send(day, 3)
+    site.archive(day, tmp_path)
+    assert cells_of(tmp_path, day) == cells
+
+
+def test_a_smaller_version_of_the_same_life_stands_if_it_names_what_it_replaces(site, day, tmp_path):
+    """So a command that takes a file out of a day need only discard its earlier versions."""
+    _, right = correct(site, day, tmp_path)
+    site.archive(day, tmp_path)
+    shutil.rmtree(tmp_path / "verdicts")
+    old, small = (archive := Archive(tmp_path)).newest(day)
+    version = replace(archive.version(small), life=old.life)
+    archive.put_entry(version, f"{old.life}.1", [old, small])
+    (tmp_path / "versions" / small.name).unlink()
+    held = api.HeldDay(day, version=version, replaces=(archive.version(old).snapshot.manifest.digest,))
+    set_aside_replaced(archive := Archive(tmp_path), held, archive.entries_of(day))
+    assert cells_of(tmp_path, day) == right
