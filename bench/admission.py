@@ -24,8 +24,7 @@ from hypersum.generate.traffic import File, Late, Traffic, late_files
 from hypersum.plan.admission import Offer, judge
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
-from hypersum.plan.receipt import Segment
-from hypersum.plan.scattered import Sighting
+from hypersum.plan.receipt import Parent, Segment
 from hypersum.plan.stored import Piece, pack
 
 DAY = "2026-01-05"
@@ -59,29 +58,32 @@ def appends(writers: Sequence[tuple[str, float]], each: int) -> list[Shape]:
     return sorted(shapes, key=lambda shape: shape[2])
 
 
+def as_append(segment: Segment) -> Segment:
+    """Return it as the next part of a file that has had no other packets in this day."""
+    return replace(segment, parent=Parent(segment.head, segment.start, 0, b"", 0, ()))
+
+
 def admit(segment: Segment, ledger: Ledger, listed_taps: Collection[str]) -> Counter[str]:
     """Offer it until the day takes it, and return what that cost."""
-    offer, cost = Offer(segment), Counter[str]()
+    offer, cost = Offer(segment), Counter(readings=0)
     while True:
         began_ns = time.process_time_ns()
         decision = judge(offer, {DAY: (Day(DAY), ledger, segment)}, 1, listed_taps)
         cost.update(cpu_us=(time.process_time_ns() - began_ns) // 1000, offers=1)
-        searches, lookups = decision.verdict.searches, decision.verdict.lookups
-        cost.update(searches=len(searches), lookups=len(lookups))
-        if decision.verdict.ack:
+        if not (asked := decision.verdict.suspicion):
             ledger.append(decision.receipts[DAY])
             return cost
-        seen = (
-            Sighting(one.sought, one.holder.key, tuple(mark.number for mark in read_marks(one.tracers)), ())
-            for one in lookups
-        )
-        distinct = offer.distinct | {search.other.key for search in searches}
-        offer = replace(offer, distinct=distinct, sightings=(*offer.sightings, *seen))
+        copy, known = asked.copy, offer.findings
+        cost["readings"] += bool(asked.merges) + len((copy.unread or copy.holders) if copy else ())
+        compared = known.compared.union(one.segment.upload for one in asked.others)
+        unmerged = known.unmerged.union(one.name for one in asked.merges)
+        offer = replace(offer, findings=replace(known, compared=compared, unmerged=unmerged))
 
 
 def measure(name: str, live: Sequence[Segment], files: Sequence[Segment], listed: Sequence[Segment]) -> None:
     """Print the means for an append of the second half, by when each has all its neighbours."""
     ledger, taps = Ledger(), {segment.tap for segment in listed}
+    live = live if "whole" in name else list(map(as_append, live))
     costs = [admit(segment, ledger, taps) for segment in (*files, *live)][-len(live) // 2 :]
     means = {key: round(sum(cost[key] for cost in costs) / len(costs), 2) for key in costs[0]}
     print(json.dumps({"case": name} | means), flush=True)
@@ -102,12 +104,15 @@ def main() -> None:
     measure("listed, beside files of listed taps", live, files, made)
     measure("listed, beside files of unlisted taps", live, files, live)
     measure("unlisted, beside files", live, files, [])
+    measure("listed, as whole files", live, files, made)
+    measure("unlisted, as whole files", live, files, [])
     live = list(segments(appends([(f"tap{at // 16}", 38_000) for at in range(40 * 16)], 2), args.shrink))
     measure("40 listed taps of 16 threads", live, [], live)
     measure("40 unlisted taps of 16 threads", live, [], [])
-    rates = np.geomspace(4_000, 160_000, args.taps)
-    live = list(segments(appends([(f"live{tap}", rate) for tap, rate in enumerate(rates)], 4), args.shrink))
-    measure("unlisted, of sizes 40 to 1", live, [], [])
+    rates = np.geomspace(400, 160_000, 16)
+    uneven = appends([(f"tap{tap}", rate) for tap in range(10) for rate in rates], 4)
+    live = list(segments(uneven, args.shrink))
+    measure("10 listed taps of 16 threads, of sizes 400 to 1", live, [], live)
 
 
 if __name__ == "__main__":

@@ -34,6 +34,7 @@ The testers, reviewers and developers that it names were language models.
 | [control-majority](control-majority.md) | A majority of control nodes restarts the catalog after 15 s, so an outage that used to wait for an operator ends in 17 to 19 s |
 | [control-plane](control-plane.md) | The coordinator works in short turns and sends only changes, so at 2,000 simulated nodes it no longer stalls for long enough to be replaced |
 | [coordinator-work](coordinator-work.md) | The coordinator looks only at open days and changed reports, and has a matrix read before its captures go. Workers list and count the settled days, and busy nodes aren't called down |
+| [counting-records](counting-records.md) | Every record of an acknowledged file counts. A whole file is turned away only on exact proof that it is a copy or a merge |
 | [counts-times-and-names](counts-times-and-names.md) | Exported counts are signed, hours are whole times in UTC, and our own names give way to a user's. A reference cycle made a roll-up's memory grow |
 | [coverage](coverage.md) | The receipts decide what is called complete. Readers are told of each stretch that a tap's files don't cover, judged by the pace of the files beside it |
 | [cost-of-rules](cost-of-rules.md) | The rules that ended 0.6.0's losses add no cost to a close or a backlog that shows above the noise |
@@ -83,11 +84,11 @@ The testers, reviewers and developers that it names were language models.
 | [like-with-like](like-with-like.md) | A `--from` or `--to` outside the selected days is refused, and the sides of a `diff` share no hour and are scaled to one length |
 | [request-threads](request-threads.md) | A client's requests run on reused threads, which ended a livelock of `send` on 240 nodes. A child that is forked during a call raises |
 | [rewritten-copies](rewritten-copies.md) | How 0.6.0 modelled `editcap` to know its copies. The next entry replaced that |
-| [overlapping-files](overlapping-files.md) | A run of packets that two of a tap's files have in common is a hole in the later receipt. Only a reading shows one |
+| [overlapping-files](overlapping-files.md) | Replaced. A run of packets that two of a tap's files had in common was a hole in the later receipt |
 | [overload](overload.md) | A starved cluster kept changing its coordinator, whose queue of connections was full of callers that had gone. Nodes now drain that queue, and waits follow the recent silences |
 | [stray-times](stray-times.md) | A small run of hours apart from a file's largest is counted, and decides nothing |
 | [waiting-strays](waiting-strays.md) | Letting stray times wait for an expired day lost packets and filled disks, so they are refused |
-| [shared-packets](shared-packets.md) | A file that repeats another's packets is refused. A sample of 64 packets in each receipt decides, and the files are read only if it can't |
+| [shared-packets](shared-packets.md) | Replaced, but for its samples of 64 packets. A file that resembled another was refused |
 | [late-binding](late-binding.md) | A shard goes to the first node of its group that is ready, and small buffers let a walk stop the network. A slow tap's core and the nodes' still hold equal files above the target |
 | [last-second](last-second.md) | The hour and the day share their new cells, teams are smaller, and workers keep their tiles. Answers come 0.7 to 1.0 s after the last acknowledgement on 36 machines, 1.2 to 1.8 s on 120, and 4 s with ten times the cells |
 | [hunt-episodes](hunt-episodes.md) | An address may have several incidents in a day, and a follower tells them apart by their hours |

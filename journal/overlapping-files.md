@@ -1,5 +1,7 @@
 # Overlapping files of one tap
 
+This rule has been replaced by [counting records](counting-records.md). Its code and experiments are at commit ee06403b.
+
 ## The problem
 
 A file was taken or refused whole. Of 60 pairs from a restarted writer, 47 counted their overlap twice and 13 lost a whole file ([J301](bugs/J301.md), [J314](bugs/J314.md)). Two filters of one capture passed, since they had under three quarters in common ([J302](bugs/J302.md)).

@@ -1,5 +1,7 @@
 # Files that share packets
 
+This rule has been replaced by [counting records](counting-records.md). Its code and experiments are at commit ee06403b.
+
 ## The problem
 
 A `mergecap` of twelve rotated files, left beside them, gave 6,900 packets for 3,600 with status 0. Parts by `editcap -c` gave 6,200, and a snapped copy 7,200.
@@ -67,7 +69,7 @@ So the very file that the other day has is let through if its sum there is today
 
 ## What still counts twice
 
-[Captures](../docs/captures.md#shared-packets) lists the limits. 0.6.0 knew two of those copies: one with changed times and under eight packets, and two forms that part after less than three quarters.
+[Captures](../docs/captures.md#copies-and-merges) lists the limits. 0.6.0 knew two of those copies: one with changed times and under eight packets, and two forms that part after less than three quarters.
 A file whose last packet is the first that a conversion changes passes for one that a cut has spoiled, so that one packet counts in both.
 
 ## What a test found

@@ -1,5 +1,7 @@
 # Telling a restart from two interfaces
 
+This rule has been replaced by [counting records](counting-records.md). Its code and experiments are at commit ee06403b.
+
 ## The problem
 
 [Joining overlaps](overlapping-files.md) judged two files by themselves. Two interfaces of one tap that both get a few unicast frames then lost packets ([P528](bugs/P528.md)) or had files refused ([P522](bugs/P522.md)), where release 0.7.0 was exact. No threshold helps, since a restart gives the same two files.

@@ -8,3 +8,4 @@
 - **Fix:** Not enough yet. Packets in the hours that run into the common time are no longer hashed, but the script still has no answer after 30 s. Each other file still costs a decoding of the upload's piece, and most cost a search too.
   Each reading now counts as progress, so `send` no longer gives up on such a merge (`tests/upload/test_giving_up.py`). Reading the upload only once was not tried.
 - **Test:** `tests/finds/core/h504_a_merge_of_many_rotations_takes_minutes.py`.
+- **Ended** by [the rule that counts records](../counting-records.md): such a merge is refused in a second. `test_copies_and_merges.py` counts its readings.

@@ -7,3 +7,4 @@
 - **Fix:** In part. A stray hour is compared if it has eight packets in more than one second, outside 1970-01-01. A smaller or briefer burst is compared if both files are in order, and it ends one and begins the other. The fillers that a recorder puts in each file can't lie so. A burst of one packet still counts twice, as in [T428](T428.md), and so does a small one in files that are out of order or pass midnight beside it. No fix is known for those. The refusal of the two larger pairs wasn't tried again.
 - **Cost:** Files that each have such a burst of wrong times in one hour are compared with each other.
 - **Test:** `test_a_burst_in_a_quiet_night_counts_once` in `tests/client/test_odd_overlaps.py`, whose case of one packet is expected to fail.
+- **Redefined, and not mended,** by [the rule that counts records](../counting-records.md): the frames still count twice, as two records. Its test has gone.

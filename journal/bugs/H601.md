@@ -10,3 +10,4 @@
 - **Cost:** An optional field in the receipts of such files. Overlaps that release 0.8.0 took have none, and are judged as before.
 - **Still open:** If both writers rotate at midnight, the two files that have those packets have no day in common, and aren't compared. So it is with two appends that end and begin there. Comparing them would load the day before for each file that begins at midnight, and a rotation between a mirror's copies looks the same. That wasn't built.
 - **Test:** `tests/client/test_overlaps_at_midnight.py`, whose last case is an expected failure.
+- **Redefined, and not mended,** by [the rule that counts records](../counting-records.md): the frames still count twice, as two records. Its test has gone.

@@ -14,3 +14,4 @@
 - **Cost:** An optional field in a day's record, of up to 8 KB. A duplicate under another name costs a commit, and a reading if it touches a file of its tap.
 - **Still open:** In that last order the day keeps its double count until it is deleted, since a hole can't be added later. Nothing is noted of a listed tap's files ([P704](P704.md)), of appends, in a day that has let captures go, or beyond the last 128. The notes are in no archive, and a restore keeps only those of the history that wins. No further fix is known short of changing receipts.
 - **Test:** `tests/client/test_overlaps_under_other_names.py`, which has that order as an expected failure.
+- **Redefined, and not mended,** by [the rule that counts records](../counting-records.md): the frames still count twice, as two records. Its test has gone.

@@ -8,3 +8,4 @@
 - **Fix:** In part. `salvage` names each sound file that lacks packets, with their number, and `status --windows` prints the holes.
 - **Still open:** The sum lacks those packets. A salvage could count the sound file without the holes that rest on the lost one. But the round that heals the day adds the lost file to that sum, which would then count them twice. It would have to start afresh, and that fails if another lost capture is only in the sum, where today the day is healed. The other way is to give the healed receipt a hole, which changes what restores and archives rely on. Neither was built, and the second is left to try.
 - **Test:** `tests/simulation/test_lost_overlaps.py`, with an expected failure.
+- **Ended for new files** by [the rule that counts records](../counting-records.md). Holes that 0.8.0 or 0.9.0 stored still rest on other files.

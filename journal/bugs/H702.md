@@ -8,3 +8,4 @@
 - **Fix:** In part. An upload takes over the crossings that are known of a beginning which it shares (`of_relatives` in `plan/crossings.py`).
 - **Still open:** The second case is what is left of H601: one upload ends at midnight, and what the other adds begins there.
 - **Test:** `tests/client/test_overlaps_at_midnight.py`, whose expected failure has that cause.
+- **Redefined, and not mended,** by [the rule that counts records](../counting-records.md): the frames still count twice, as two records. Its test has gone.

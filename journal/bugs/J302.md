@@ -7,3 +7,4 @@
 - **Cost:** Threads that get the same packets with the same timestamps need `--separate`. Filters under two taps' names are still judged by three quarters, since two links may share broadcasts.
 - **Still open:** Under two names, such filters are byte for byte two links that have some frames in common, which must both count. So no rule can count both right.
 - **Test:** `test_any_other_overlap_is_refused`, and the expected failure `test_two_filters_under_two_names_do_not_count_twice`, in `tests/client/test_overlaps.py`.
+- **Redefined, and not mended,** by [the rule that counts records](../counting-records.md): the frames still count twice, as two records. Its test has gone.

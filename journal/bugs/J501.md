@@ -7,3 +7,4 @@
 - **Still open:** The files before the refusal count once, and so may some after it: up to five under two patterns of names, and ten minutes' under one. Under one pattern, writers that rotate more often than every 10 s are never refused, since a run is followed through only 128 files (it was 12). The first files are byte for byte a restart with a long overlap, so no fix is left for those.
 - **Cost:** A restart just after the old writer's rotation can be refused. So is a writer that is left running beside its successor for over ten minutes, once either rotates, or under another pattern of names while each rotates twice.
 - **Tests:** `test_a_restart_does_not_last_from_file_to_file_but_slices_may` and the tests around it in `tests/client/test_telling_writers_apart.py`. The staggered case of `test_threads_that_each_get_every_packet_are_no_restart` in `tests/client/test_odd_overlaps.py` is expected to fail.
+- **Ended** by [the rule that counts records](../counting-records.md). `tests/client/test_scenes.py` and `test_copies_and_merges.py` replace its test.

@@ -7,3 +7,4 @@
 - **Fix:** Packets are paired one to one in any order, and a few may have no pair: see [overlapping files](../overlapping-files.md#real-writers). The script that showed it was not run again, but 60 other runs of real tcpdumps counted exactly.
 - **Cost:** Two interfaces of one tap that differ in under about 3% of their frames pass for two writers, unless `--separate` is given. Unless the two writers have the very same stamps, identical frames within 10 ms can't be told apart: if each writer drops another one, the files are those of two writers that stamped one packet apart. Their count is then off by as many, where the file used to be refused. The same goes for such a frame that changes places across the overlap's edge.
 - **Test:** `tests/client/test_real_writers.py`. The flood's case is its expected failure.
+- **Ended** by [the rule that counts records](../counting-records.md). `tests/client/test_scenes.py` and `test_copies_and_merges.py` replace its test.

@@ -9,3 +9,4 @@
 - **Still open:** Two interfaces' files are refused if they begin far apart, have one pattern of names, and come before their neighbours. Threads that are dealt anew look the same. The file counts if it is sent again after a neighbour.
 - **Cost:** Threads that are dealt anew count twice if nearly all their packets are multicasts, or if the restart also changes the pattern of their names.
 - **Tests:** `test_links_with_common_unicast_frames_count_whole` and the two after it in `tests/client/test_telling_writers_apart.py`.
+- **The refusal is ended** by [the rule that counts records](../counting-records.md). The double count is only redefined: those are two records.

@@ -8,3 +8,4 @@
 - **Fix:** Files that begin together may be stamped apart if the day has two overlapping files of their tap that ended together, within the hour before. That one file is longer isn't taken for a sign, since followed threads that each get every packet look so too. The fix wasn't tried with real writers, or by an independent tester.
 - **Still open:** The same files, if they come before those two. They then pass for such threads.
 - **Test:** `test_two_writers_may_rotate_at_one_packet` in `tests/client/test_rotating_writers.py`, which also has expected failures for what is open.
+- **Ended** by [the rule that counts records](../counting-records.md). `tests/client/test_scenes.py` and `test_copies_and_merges.py` replace its test.

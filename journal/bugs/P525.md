@@ -8,3 +8,4 @@
 - **Fix:** A frame that comes up to 16 times within 1 ms, and not all at one time, is no flood's. Beyond that it counts as one. Where a run has equal stamps, a copy from before it is no longer paired with one from after it, which lost packets in 10 of 66 slices amid six copies.
 - **Still open:** If each writer stamps its own, an overlap that begins and ends amid one packet's copies can lose a few of them. Those files are byte for byte a mirror with fewer copies and a writer that stamps a little later, so no fix is left. Asking for one of each pair to lie in the common time didn't help, and made random slices count twice. `test_files_may_overlap_amid_a_mirrors_copies` has expected failures for it.
 - **Test:** `test_an_overlap_behind_a_mirror_of_several_ports_counts_once` in `tests/client/test_rotating_writers.py`. The test after it shows that a rotation among the copies loses none.
+- **Ended** by [the rule that counts records](../counting-records.md). `tests/client/test_scenes.py` and `test_copies_and_merges.py` replace its test.

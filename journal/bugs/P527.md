@@ -8,3 +8,4 @@
 - **Fix:** A print's hash has the number of its pcapng interface, so two interfaces' packets never pair. If both files describe several interfaces, `are_shared` tells them apart too.
 - **Cost:** A brief overlap counts twice if dumpcap is restarted with its interfaces in another order. An overlap of such a file with a pcap file is refused, and no longer joined. The three quarters of `plan/sharing.py` know no interfaces, so rotations that 0.7.0 refused may still be refused. The fix wasn't tried with a real dumpcap, or by an independent tester.
 - **Test:** `test_one_writers_rotation_between_two_interfaces_turns_loses_nothing` in `tests/client/test_two_interfaces.py`. The double count is an expected failure of `test_a_restart_may_give_an_interface_another_number`.
+- **Redefined, and not mended,** by [the rule that counts records](../counting-records.md): the frames still count twice, as two records. Its test has gone.

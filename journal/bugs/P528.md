@@ -9,3 +9,4 @@
 - **Still open:** On a cluster, unicast frames in two files that name no interface and come before both their neighbours. Those are byte for byte a restart with two common packets, which must count once, so no fix is left. Three of 200 generated taps lose one packet so. In two, the later file's pattern had an earlier file, but at no time of the other's, as when two names take turns.
 - **Cost:** A restart's overlap of under eight broadcasts counts twice, and one of under 100, or with a drop, is refused, unless it goes on in a neighbouring file.
 - **Tests:** `test_unicast_frames_between_two_rotations_count_for_each` in `tests/client/test_telling_writers_apart.py`, which has expected failures for what is open, and `test_broadcasts_between_two_rotations_count_for_each` in `tests/client/test_two_interfaces.py`.
+- **The loss is ended** by [the rule that counts records](../counting-records.md). The double count is only redefined: those are two records.

@@ -8,3 +8,4 @@
 - **Still open:** `eth1` and `eth12` may be two interfaces, and `eth0run1` has the form of `enp0s1`. Such a restart is refused, or counts twice if it is short. To take them for one writer would lose packets of two. An extract of under eight packets that is named `port443.pcap` likewise gets its whole `eth0` file refused.
 - **Cost:** `eth10` and `eth11` are no longer told apart by name if a time follows at once, and nor are `eth01` and `eth02`.
 - **Test:** `test_a_time_or_a_counter_after_an_interface_names_no_other` in `tests/client/test_telling_writers_apart.py`, which has expected failures for what is open.
+- **Ended** by [the rule that counts records](../counting-records.md). `tests/client/test_scenes.py` and `test_copies_and_merges.py` replace its test.

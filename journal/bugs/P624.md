@@ -9,3 +9,4 @@
 - **Fix:** In part. A run ends where the other file has packets between two such files, so the next restart counts once.
 - **Still open:** The overlap of over ten minutes itself. When the file comes, the day has byte for byte the files of two threads that are named alike and each get every packet ([J501](J501.md)). Joining it would make those silently short for ever, so the refusal stays, and no fix is left to try.
 - **Tests:** `test_a_long_overlap_does_not_cost_the_next_restart_its_file` in `tests/client/test_telling_writers_apart.py`. `tests/finds/core/p624_a_writer_that_is_stopped_late_costs_the_next_file.py` is expected to fail.
+- **Ended** by [the rule that counts records](../counting-records.md). `tests/client/test_scenes.py` and `test_copies_and_merges.py` replace its test.

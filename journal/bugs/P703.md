@@ -14,3 +14,4 @@
   Of 400 random taps with only plain rotations, 36 were then wrong instead of 78, against 54 in release 0.7.0. Half of those were used to tune it. The traced failures had a cut within a burst or a flood, a quiet link, over 1 ms of disorder, or files that last a few ticks of a coarse clock. It also fixed [P731](P731.md) and [P732](P732.md).
   But an independent tester soon found four plain restarts that it miscounted or refused, one with no mirror: [P733](P733.md), [P734](P734.md), [P735](P735.md) and [P736](P736.md). The same rule for closed files alone, with the unique common frames counted apart, is left to try.
 - **Test:** `test_a_rotation_behind_a_mirror_with_two_queues_loses_none` in `tests/client/test_rotating_writers.py`, and the test after it, which has an expected failure.
+- **Ended** by [the rule that counts records](../counting-records.md). `tests/client/test_scenes.py` and `test_copies_and_merges.py` replace its test.

@@ -7,3 +7,4 @@
 - **Fix:** In part. Between lasting writers, a whole run of two or more unicast frames refuses the file, as a longer one does. The case that showed it then has one file refused, and the right count.
 - **Still open:** Release 0.8.0 took that file. Leaving such short runs out would restore that, but would lose the packets of two quiet interfaces, as in J501. A run of one packet still counts twice.
 - **Test:** `test_a_quiet_restart_under_a_new_name_does_not_count_twice` in `tests/client/test_rotating_writers.py`, with the refusal as an expected failure.
+- **Ended** by [the rule that counts records](../counting-records.md). `tests/client/test_scenes.py` and `test_copies_and_merges.py` replace its test.

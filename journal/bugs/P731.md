@@ -7,3 +7,4 @@
 - **Suggested fix:** Keep the median if the common time is one timestamp. Or ask that no common frame comes more often than a mirror gives it: here a fifth of them come four times, which no rotation explains.
 - **Attempt:** A wider rule for [P703](P703.md) fixed it, but caused four worse faults and was undone. The first fix of P703 stays, since a plain rotation is far commoner than so brief an overlap.
 - **Test:** `tests/finds/core/p731_an_overlap_in_one_tick_counts_twice.py`.
+- **Redefined, and not mended,** by [the rule that counts records](../counting-records.md): the frames still count twice, as two records. Its test has gone.

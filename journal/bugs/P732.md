@@ -7,3 +7,4 @@
 - **Suggested fix:** Ask for a rotation only if the mirror's copies nearby lie about as far apart in their files as the common frames would. Here each comes straight after its original, so a rotation could part only one of them, and not 40.
 - **Attempt:** A wider rule for [P703](P703.md) fixed it, but caused four worse faults and was undone. The first fix of P703 stays, since a plain rotation is far commoner than so brief an overlap.
 - **Test:** `tests/finds/core/p732_a_brief_overlap_of_unmirrored_packets_counts_twice.py`.
+- **Redefined, and not mended,** by [the rule that counts records](../counting-records.md): the frames still count twice, as two records. Its test has gone.

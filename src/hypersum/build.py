@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from hypersum.capture import names
 from hypersum.capture.census import COUNTING_RULE, MEASURES, ONLY_PACKETS, Kind
-from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Refused, Unavailable
+from hypersum.errors import Copy, Corrupt, HypersumError, InvariantError, NotFound, Refused, Unavailable
 from hypersum.matrix.cells import reuse_memory
 from hypersum.paths import absolute, exists, is_dir, is_file, real_path
 from hypersum.plan.bands import Band, Shape, Worker
@@ -26,7 +26,6 @@ from hypersum.plan.day import Day
 from hypersum.plan.manifest import MAX_WRITERS, DayInfo, Measured
 from hypersum.plan.receipt import Ack
 from hypersum.plan.schedule import InputLost
-from hypersum.plan.sharing import Doubtful, MayRepeat
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.stored import CAPTURES, Ref
 from hypersum.store import durable, layout
@@ -51,7 +50,6 @@ STDIN = Path("-")
 KEEP_VERSIONS_S = 3600
 PIPE_BYTES = 1 << 20
 SMALL_FILES, SMALL_BYTES = 4, 1 << 20
-_REPLACING = ". To count it in the other's place, `hypersum delete` their days and build those again"
 _DAMAGE = Corrupt, NotFound, InputLost
 
 
@@ -59,6 +57,7 @@ _DAMAGE = Corrupt, NotFound, InputLost
 class BuildResult:
     days: list[DayInfo] = field(default_factory=list)  # Those that the files touch, if published.
     refused: list[HypersumError] = field(default_factory=list)
+    copies: list[Copy] = field(default_factory=list)
     skipped: list[tuple[Path, str]] = field(default_factory=list)
     notices: list[str] = field(default_factory=list)  # Of a migration, of damage, or of a tap's name.
 
@@ -78,7 +77,8 @@ def build(
 ) -> BuildResult:
     """Add captures to the store in `out`, and publish. A refused file stops that unless `skip_refused`.
 
-    A file that shares packets with another is refused, unless they are said to be `separate` observations.
+    A copy or a merge of counted files is left out, unless they are said to be `separate` observations.
+    A copy at a tap of one writer stops nothing.
     `writers` is how many files each of their taps writes at once. The folder remembers it.
     """
     if writers is not None and not 1 <= writers <= MAX_WRITERS:
@@ -334,7 +334,13 @@ class _Builder:
                 for day in segment.days:
                     await self._require_receipts(day)
                 ack = await take_in(
-                    segment, self.crew, self.index, lasts=lasts, separate=self.separate, insists=insists
+                    segment,
+                    self.crew,
+                    self.index,
+                    self.writers,
+                    lasts=lasts,
+                    separate=self.separate,
+                    insists=insists,
                 )
             except Deposed:
                 raise
@@ -359,15 +365,15 @@ class _Builder:
             for path in waiting:
                 try:
                     ack = await count(path, insists=later is not None)
+                except Copy as error:
+                    self.result.copies.append(copy := Copy(f"{names.text_of(path)}: {error}"))
+                    on_file(copy)
                 except Refused as error:
                     # The file that it must be compared with may have moved, and be among the others.
-                    # So may one that tells a restart from two interfaces.
-                    is_uncompared = isinstance(error.__cause__, NotFound) or isinstance(error, Doubtful)
-                    if later is not None and is_uncompared and _is_file(path):
+                    if later is not None and isinstance(error.__cause__, NotFound) and _is_file(path):
                         later.append(path)
                         continue
-                    advice = _REPLACING * isinstance(error, MayRepeat)
-                    self.result.refused.append(refusal := Refused(f"{names.text_of(path)}: {error}{advice}"))
+                    self.result.refused.append(refusal := Refused(f"{names.text_of(path)}: {error}"))
                     on_file(refusal)
                 else:
                     days.update(ack.days)
@@ -376,7 +382,7 @@ class _Builder:
         # More turns than workers, so that a core counts while other files' commits wait for the disk.
         waiting, later = iter(largest_first), list[Path]()
         await all_of(take_turns(waiting, later) for _ in range(2 * self.jobs + 16))
-        await take_turns(iter(sorted(later)), None)  # So each follows its own writer's earlier files.
+        await take_turns(iter(sorted(later)), None)
         return days
 
     async def _require_receipts(self, day: str) -> None:

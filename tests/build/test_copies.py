@@ -1,9 +1,8 @@
-"""A capture counts once beside a copy that `editcap` has rewritten, or whose end a power cut has spoiled."""
+"""A capture counts once beside a copy whose end a power cut has spoiled. One that is rewritten counts too."""
 
 import random
 import shutil
 import subprocess
-from itertools import permutations
 
 import pytest
 
@@ -45,39 +44,18 @@ def copy_of(data, tmp_path):
     return subprocess.check_output(["editcap", "-F", "pcapng", write(tmp_path / "original", data), "-"])
 
 
-def beginning_of(data, count, tmp_path):
-    command = ["editcap", "-F", "pcapng", "-r", write(tmp_path / "original", data), "-", f"1-{count}"]
-    return subprocess.check_output(command)
-
-
 needs_editcap = pytest.mark.skipif(not shutil.which("editcap"), reason="needs editcap")
 each_order = pytest.mark.parametrize("order", [1, -1], ids=["original first", "copy first"])
 
 
-def first_counts_and_the_rest_are_refused(tmp_path, *files):
-    first, *refusals = added(tmp_path, *files)
-    assert all("0.pcap" in str(refusal) and "--separate" in refusal for refusal in refusals), refusals
-    return first
-
-
 @needs_editcap
 @each_order
-@pytest.mark.parametrize("generations", [1, 2])
 @pytest.mark.parametrize("name", REWRITTEN)
-def test_a_copy_that_editcap_has_rewritten_is_refused(name, generations, order, tmp_path):
-    copy, packets = REWRITTEN[name]
-    for _ in range(generations):
-        copy = copy_of(copy, tmp_path)
-    first_counts_and_the_rest_are_refused(tmp_path, *[REWRITTEN[name][0], copy][::order])
-    assert cells_of(tmp_path / "out", DAY) == wire.cells(packets)
-
-
-@needs_editcap
-@each_order
-def test_a_copy_that_has_dated_its_untimed_packets_is_refused(order, tmp_path):
-    data = wire.pcapng(PACKETS) + NG.simple(PACKETS[0].frame) + wire.block(PACKETS[1], NG)
-    files = [data, copy_of(data, tmp_path)][::order]
-    assert first_counts_and_the_rest_are_refused(tmp_path, *files) == len(PACKETS) + 2
+def test_a_copy_whose_records_editcap_has_rewritten_counts_as_other_records(name, order, tmp_path):
+    data, packets = REWRITTEN[name]
+    first, second = added(tmp_path, *[data, copy_of(data, tmp_path)][::order])
+    assert first == len(packets) and 0 < second <= len(packets)  # Their beginnings may be the same.
+    assert cells_of(tmp_path / "out", DAY) == wire.cells([*packets, *packets[-second:]])
 
 
 @each_order
@@ -89,21 +67,6 @@ def test_a_last_packet_whose_payload_is_overwritten_counts_once(count, zeros, or
     first, second = added(tmp_path, *[wire.pcap(packets), spoiled][::order])
     assert (first, first + second) == (len(packets) if order == 1 else count, len(packets))
     assert cells_of(tmp_path / "out", DAY) == wire.cells(packets)
-
-
-@needs_editcap
-@each_order
-@pytest.mark.parametrize(("name", "count"), [("2^-20", 1000), ("2^-10", 50), ("2^-32", 5000), ("nflog", 150)])
-def test_a_rewritten_copy_of_a_files_beginning_is_refused(name, count, order, tmp_path):
-    data, _ = REWRITTEN[name]
-    first_counts_and_the_rest_are_refused(tmp_path, *[data, beginning_of(data, count, tmp_path)][::order])
-
-
-@needs_editcap
-@each_order
-def test_an_early_copy_does_not_count_beside_the_rewritten_whole(order, tmp_path):
-    data, _ = REWRITTEN["2^-20"]
-    first_counts_and_the_rest_are_refused(tmp_path, *[data[:50_000], copy_of(data, tmp_path)][::order])
 
 
 def in_even_binary_time(packets, first=0):
@@ -137,54 +100,7 @@ def test_a_sound_file_in_binary_times_may_overwrite_one_with_the_same_cells_and_
     assert not any(isinstance(ack, Refused) for ack in acks)
 
 
-def partly_untimed(packets):
-    blocks = (NG.simple(p.frame) if n % 10 == 9 else wire.block(p, NG) for n, p in enumerate(packets))
-    return NG.section() + NG.interface() + b"".join(blocks)
-
-
-@needs_editcap
-@pytest.mark.parametrize("count", [50, 200])
-def test_a_copy_of_a_beginning_adds_no_untimed_packet_again(count, tmp_path):
-    data = partly_untimed(PACKETS)
-    assert first_counts_and_the_rest_are_refused(tmp_path, data, beginning_of(data, count, tmp_path)) == 300
-
-
-@needs_editcap
-@each_order
-@pytest.mark.parametrize("count", [50, 200])
-def test_a_form_that_goes_on_from_another_adds_no_untimed_packet_again(count, order, tmp_path):
-    data = partly_untimed(PACKETS)
-    short = partly_untimed(PACKETS[:count]) if order == 1 else beginning_of(data, count, tmp_path)
-    long = copy_of(data, tmp_path) if order == 1 else data
-    rest = subprocess.check_output(["editcap", write(tmp_path / "long", long), "-", f"1-{count}"])
-    first, refusal, last = added(tmp_path, short, long, rest)
-    assert (first, last) == (count, len(PACKETS) - count)
-    assert "--separate" in refusal
-
-
-@needs_editcap
-def test_a_copy_goes_on_from_an_earlier_copy_though_their_original_came_between(tmp_path):
-    data = partly_untimed(PACKETS)
-    first, refusal, last = added(tmp_path, beginning_of(data, 200, tmp_path), data, copy_of(data, tmp_path))
-    assert (first, last) == (200, 100)
-    assert "--separate" in refusal
-
-
 def test_a_file_in_binary_times_may_go_on_after_its_clock_has_fallen_back_to_1970(tmp_path):
     early = in_even_binary_time(PACKETS[:200])
     later = b"".join(wire.block(p, NG, 1051 * n) for n, p in enumerate(PACKETS[200:]))
     assert added(tmp_path, early, early + later) == [200, 100]
-
-
-@needs_editcap
-@pytest.mark.parametrize("order", [*permutations(["original", "pcap", "pcapng"])], ids=", ".join)
-def test_two_copies_of_one_original_count_once(order, tmp_path):
-    original = write(tmp_path / "original", in_even_binary_time(SOUND))
-    files = {
-        form: subprocess.check_output(["editcap", "-F", form, original, "-"]) for form in ("pcap", "pcapng")
-    }
-    files["original"] = original.read_bytes()
-    first, second, third = added(tmp_path, *map(files.get, order))
-    assert first == len(SOUND)
-    assert all(one == 0 or "--separate" in one for one in (second, third))
-    assert cells_of(tmp_path / "out", DAY) == wire.cells(SOUND)

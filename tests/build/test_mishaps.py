@@ -276,7 +276,7 @@ def test_the_sound_file_is_taken_under_the_name_of_a_copy_with_a_spoiled_last_pa
     assert cells_of(store, DAY) == spoiled + TRAFFIC.cells() - shared
 
 
-@pytest.mark.parametrize(("spoiled", "count"), [(100, 100), (150, 160)])
+@pytest.mark.parametrize(("spoiled", "count"), [(101, 110), (150, 160)])
 def test_a_spoiled_copy_keeps_the_sound_file_out_only_until_its_day_is_deleted(spool, store, spoiled, count):
     start = TRAFFIC.pcap(spoiled)
     build([write(spool / "a.pcap", start[:-2] + b"12" + TRAFFIC.pcap(count)[len(start) :])], store)

@@ -14,6 +14,7 @@ from tests.capture.counting import outcome
 from tests.support.capture.hashing import mix
 
 PACKETS = wire.traffic(3000, step_us=3001, sizes=range(20, 200))
+ALL = {forms.NOON // DAY_S: ((0, 2**32),)}
 
 
 def fold(a, b):
@@ -69,18 +70,25 @@ def test_only_a_capture_in_order_is_searched_no_further_than_the_time(cut):
     data = wire.pcap(packets := PACKETS[2000:] + PACKETS[:2000])
     assert not outcome(data, [len(wire.pcap(packets[:1000])) + 16] * cut)["sample"].is_ordered
     probe = mark_of(1007, PACKETS[7])
-    query = Query(probes=packed_marks([probe]))
+    query = Query(((probe.time_us, probe.time_us + 1),), ALL, packed_marks([probe]))
     assert list(read_marks(search(io.BytesIO(data), None, query, last=True, is_ordered=False))) == [probe]
     stream = io.BytesIO(long := forms.bulk([forms.NOON + n // 1000 for n in range(10**6)], [1] * 10**6))
     search(stream, None, query, last=True, is_ordered=True)
     assert stream.tell() < len(long) / 2
 
 
-def test_one_search_gives_the_first_packets_of_a_time_and_those_like_its_probes():
-    marks = [mark_of(number, packet) for number, packet in enumerate(PACKETS)]
-    query = Query(marks[990].time_us, marks[2000].time_us, 1000, packed_marks([marks[1010], marks[2900]]))
+def test_a_search_finds_only_the_probes_in_its_ranges():
+    marks = [mark_of(number, PACKETS[number]) for number in (990, 1010, 2900)]
+    query = Query(((0, 2**62),), {forms.NOON // DAY_S: ((1000, 3000),)}, packed_marks(marks))
     found = search(io.BytesIO(wire.pcap(PACKETS)), None, query, last=True, is_ordered=True)
-    assert list(read_marks(found)) == [*marks[1000 : 1000 + SAMPLE_MARKS], marks[2900]]
+    assert list(read_marks(found)) == marks[1:]
+
+
+def test_a_sample_says_whether_its_capture_has_a_packet_or_that_it_cannot_tell():
+    sample = outcome(wire.pcap(PACKETS[::2]))["sample"]
+    answers = [sample.has(mark_of(0, packet)) for packet in PACKETS]
+    assert answers[::2].count(True) == SAMPLE_MARKS and False not in answers[::2]
+    assert answers[1::2].count(False) > SAMPLE_MARKS / 2 and True not in answers[1::2]
 
 
 @pytest.mark.parametrize(("after_us", "number"), [(0, 3), (1, 0)])

@@ -49,7 +49,7 @@ class Days(World):
     def __init__(self):
         super().__init__(0)
         self.files, self.gone, self.total, self.has_old = {}, set(), 0, False
-        self.listed_taps, self.searches, self.received_s = (), 0, 1.0
+        self.listed_taps, self.writers, self.searches, self.received_s = (), {}, 0, 1.0
 
     def _open(self, segment):
         if segment.upload in self.gone:
@@ -71,7 +71,7 @@ class Days(World):
         segment = Segment(
             upload, tap, name or upload, self.received_s, pack([piece]), Stored(()), parent=parent
         )
-        offer = partial(self.index.offer, listed_taps=self.listed_taps)
+        offer = partial(self.index.offer, listed_taps=self.listed_taps, writers=self.writers)
         self.ack = await admit(segment, Pieces(self), offer, separate=separate)
         self.total += self.ack.new_packets
         *_, last = read_packets(io.BytesIO(data), carry, last=True, skip=0, end=segment.end)

@@ -1,7 +1,6 @@
-"""Whatever has been sent, let go or deleted, a copy counts once or is refused."""
+"""Whatever has been sent, let go or deleted, an acknowledged file is held, and each of its forms once."""
 
 import random
-from contextlib import suppress
 from itertools import pairwise
 
 import pytest
@@ -53,7 +52,7 @@ async def history(days, tap, rng, story):
                 parent = await days.send(data_of(File(tap, end), first), parent)
             except Refused as refusal:
                 story.append(str(refusal))
-                assert isinstance(refusal, ChainEnded) or "--separate" in story[-1]
+                assert isinstance(refusal, ChainEnded) or has_copy or "no longer kept" in story[-1]
                 assert not (isinstance(refusal, ChainEnded) and is_whole and not has_copy), (
                     "a sound chain ends"
                 )
@@ -78,7 +77,7 @@ async def history(days, tap, rng, story):
                 assert any(map(file.may_repeat, sent)), "a sound file is refused"
             sent += [] if refusal else [file]
             boots.add(boot)
-        await check_once(days, len(boots), tap)
+        await check_once(days, len(boots), tap, len({one.forms for one in sent}))
 
 
 TAPS = [
@@ -127,12 +126,6 @@ def story(*steps):
 UNTIMED = range(55, COUNT, 10)
 
 
-@pytest.mark.parametrize(("bits", "mishap"), [(0, UNTIMED_DAY), (0, DAYS[0]), (20, None)])
-def test_an_original_with_own_packets_in_1970_is_told_from_its_copy(bits, mishap):
-    tap = Tap(bits, range(30), UNTIMED)
-    assert story(File(tap, forms=("pcap",)), mishap, File(tap))
-
-
 @pytest.mark.parametrize("bits", [0, 20])
 def test_the_next_boot_is_taken_even_if_the_one_that_it_greets_as_has_gone(bits):
     tap = Tap(bits, range(GREETINGS))
@@ -140,48 +133,6 @@ def test_the_next_boot_is_taken_even_if_the_one_that_it_greets_as_has_gone(bits)
     assert not story(File(tap, 150), None, File(tap, boot=1))
     assert not story(File(tap, 150), None, File(tap, 60, boot=1))
     assert "no longer kept" in story(File(tap, 150), None, File(tap, 60))
-
-
-def test_a_clock_that_falls_back_to_1970_does_not_hide_a_copy():
-    tap = Tap(0, range(300, 350), UNTIMED)
-    assert story(File(tap, 200), File(tap, 380), File(tap, forms=("pcap",)))
-
-
-@pytest.mark.parametrize("mishaps", [[], [None]], ids=["kept", "gone"])
-@pytest.mark.parametrize("forked", [False, True])
-def test_a_longer_copy_is_refused(forked, mishaps):
-    tap = Tap(20)
-    refusal = story(
-        File(tap, 300, fork=FORK if forked else COUNT), *mishaps, File(tap, forms=("pcapng", "pcapng"))
-    )
-    assert refusal
-
-
-def test_two_copies_that_only_their_original_links_are_not_both_taken():
-    tap = Tap(20)
-    assert story(File(tap, 200), File(tap, 120, ("pcap",)), File(tap, 150, ("pcapng",)))
-
-
-def test_an_append_does_not_go_on_into_a_day_that_has_another_form():
-    async def scenario(days):
-        await days.send(data_of(File(tap := Tap(20), forms=("pcapng", "pcapng"))))
-        await days.forget(DAYS[0])
-        with pytest.raises(Refused, match="--separate"):
-            await days.send(data_of(File(tap), 110), await days.send(data_of(File(tap, 110))))
-
-    with_days(scenario)
-
-
-@pytest.mark.parametrize("is_kept", [True, False])
-def test_a_copy_is_told_from_an_append_whose_beginning_has_been_deleted(is_kept):
-    async def scenario(days):
-        parent = await days.send(data_of(File(tap := Tap(20), 182)))
-        await days.send(data_of(File(tap, 300), 182), parent)
-        await days.forget(DAYS[0])
-        days.gone |= set() if is_kept else set(days.files)
-        assert await refusal_of(days, File(tap, forms=("pcapng", "pcapng")))
-
-    with_days(scenario)
 
 
 @pytest.mark.parametrize("as_appends", [False, True])
@@ -196,31 +147,6 @@ def test_a_chain_goes_on_past_midnight_beside_a_capture_that_merely_starts_alike
                     data_of(file._replace(end=end), parent.packets if parent else 0), parent
                 )
         assert days.total == 2 * COUNT
-
-    with_days(scenario)
-
-
-def test_an_append_does_not_go_on_into_a_day_that_has_a_decimal_copy_of_its_copy():
-    async def scenario(days):
-        await days.send(data_of(File(tap, forms=("pcapng", "pcapng", "pcap"))))
-        await days.forget(DAYS[0])
-        with pytest.raises(Refused, match="--separate"):
-            await days.send(data_of(File(tap), 110), await days.send(data_of(File(tap, 110))))
-
-    tap = Tap(20, first_tick=1234)
-    with_days(scenario)
-
-
-@pytest.mark.parametrize(("untimed", "deleted"), [(149, None), (110, None), (120, DAYS[0])])
-def test_a_copy_is_told_from_appends_that_have_gone_wherever_it_parts(untimed, deleted):
-    async def scenario(days):
-        tap, parent = Tap(untimed=range(untimed, untimed + 1)), None
-        for first, end in pairwise((0, 110, 111, 150, 182, COUNT)):
-            parent = await days.send(data_of(File(tap, end), first), parent)
-        if deleted:
-            await days.forget(deleted)
-        days.gone |= set(days.files)
-        assert await refusal_of(days, File(tap, forms=("pcap",)))
 
     with_days(scenario)
 
@@ -250,19 +176,6 @@ def test_a_file_that_came_as_appends_is_a_duplicate_though_a_longer_one_has_gone
     with_days(scenario)
 
 
-@pytest.mark.parametrize("untimed", [55, 135])
-def test_an_append_does_not_go_on_into_a_day_that_has_a_dated_copy(untimed):
-    async def scenario(days):
-        await days.send(data_of(File(tap := Tap(untimed=range(untimed, untimed + 1)), forms=("pcap",))))
-        for day in UNTIMED_DAY, DAYS[0]:
-            await days.forget(day)
-        with suppress(Refused):
-            await days.send(data_of(File(tap), 150), await days.send(data_of(File(tap, 150))))
-        await check_once(days, 1, tap)
-
-    with_days(scenario)
-
-
 def test_a_true_fork_at_the_last_packet_of_a_file_that_has_gone_is_taken():
     assert not story(File(Tap(), FORK + 1), None, File(Tap(), fork=FORK))
 
@@ -270,34 +183,3 @@ def test_a_true_fork_at_the_last_packet_of_a_file_that_has_gone_is_taken():
 @pytest.mark.parametrize("order", [1, -1])
 def test_a_copy_whose_last_packet_is_spoiled_is_taken_with_a_file_that_goes_on_past_midnight(order):
     assert not story(*[File(Tap(), 151, fork=150), File(Tap())][::order])
-
-
-@pytest.mark.parametrize("mishap", [DAYS[0], File(Tap(20, is_steady=True), 300, fork=FORK)])
-def test_a_copy_of_steady_traffic_is_refused(mishap):
-    tap = Tap(20, is_steady=True)
-    assert story(File(tap, 240), mishap, File(tap, forms=("pcapng", "pcapng")))
-
-
-@pytest.mark.parametrize("mishaps", [[], [None]], ids=["kept", "gone"])
-@pytest.mark.parametrize("order", [1, -1])
-@pytest.mark.parametrize("at", [0, 7, 150])
-def test_a_copy_of_an_impossible_time_is_told_from_its_original(at, order, mishaps):
-    tap = Tap(impossible=range(at, at + 1))
-    first, second = (File(tap), File(tap, forms=("pcap",)))[::order]
-    assert story(first, *mishaps, second)
-
-
-def test_a_packet_with_an_impossible_time_counts_once_after_a_deletion():
-    tap = Tap(impossible=range(7, 8))
-    assert story(File(tap, 120, ("pcap",)), DAYS[0], File(tap, 120))
-    assert not story(File(tap, 120, ("pcap",)), DAYS[0], File(tap, 120, ("pcap",)))
-
-
-def test_a_copy_is_refused_though_later_appends_have_nothing_to_rewrite():
-    async def scenario(days):
-        tap, parent = Tap(impossible=range(7, 8)), None
-        for first, end in pairwise((0, 190, 370)):
-            parent = await days.send(data_of(File(tap, end), first), parent)
-        assert await refusal_of(days, File(tap, forms=("pcap",)))
-
-    with_days(scenario)

@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 
 from hypersum.errors import Refused
-from hypersum.plan.inquiry import Inquiry
+from hypersum.periods import day_of
+from hypersum.plan.ledger import Ledger
 from hypersum.store import pacing
 from tests.capture.forms import bulk
 from tests.client.copies import with_days
@@ -23,9 +24,14 @@ def capture(sources, part=slice(None)):
 @pytest.fixture
 def judged(monkeypatch):
     """The days that have been judged. Each step takes a millisecond, by a clock that nothing else moves."""
-    names, readings, ticks = [], Inquiry.readings, count()
+
+    def at_same_time(ledger, hours, taps, look_up=Ledger.at_same_time):
+        names.extend(day_of(hour.epoch_hour) for hour in hours)
+        return look_up(ledger, hours, taps)
+
+    names, ticks = [], count()
     monkeypatch.setattr(pacing, "monotonic", lambda: next(ticks) / 1000)
-    monkeypatch.setattr(Inquiry, "readings", lambda *args: names.append(args[1]) or readings(*args))
+    monkeypatch.setattr(Ledger, "at_same_time", at_same_time)
     return names
 
 

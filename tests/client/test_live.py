@@ -88,21 +88,6 @@ def test_a_file_that_is_compressed_at_once_is_finished_and_not_sent_again(tap, c
 
 
 @pytest.mark.usefixtures("as_if_rotated")
-def test_a_closed_file_that_differs_from_its_appends_is_not_removed_unsent(tap):  # noqa: F811
-    capture = Capture(tap.noon_s)
-    tap.follow(capture, [200, 600])
-    changed = Capture(tap.noon_s)
-    changed.packets[300], changed.keys[300] = (tap.noon_s + 3600, capture.packets[300][1]), None
-    os.pwrite(tap.file.fileno(), changed.data(), 0)
-    tap.close()
-    tap.wait()
-    tap.wait()
-    # It is sent whole, and refused, since its last 299 packets have been counted.
-    assert (tap.link.sent[2:], tap.names()) == ([], ["a.pcap"])
-    assert any("shares packets" in str(line) for line in tap.lines)
-
-
-@pytest.mark.usefixtures("as_if_rotated")
 def test_a_restart_goes_on_from_its_notes_and_removes_nothing_on_their_word(tap):  # noqa: F811
     capture = Capture(tap.noon_s)
     tap.follow(capture, [200])

@@ -153,7 +153,7 @@ def test_no_later_file_pays_for_a_first_one_whose_filler_has_its_time(spool, lat
 
 @pytest.mark.parametrize("is_timed, count", [(False, 90), (True, 90), (True, 300)])
 @pytest.mark.usefixtures("as_if_rotated")
-def test_a_new_file_does_not_make_up_for_a_deleted_one_with_its_filler(tap, is_timed, count, request):
+def test_a_new_file_does_not_make_up_for_a_deleted_one_with_its_filler(tap, is_timed, count):
     def bring(second, count):
         data = after_a_filler(tap.noon_s * is_timed, tap.noon_s + second, count)
         write(tap.folder / f"{second}.pcap", data)
@@ -166,9 +166,6 @@ def test_a_new_file_does_not_make_up_for_a_deleted_one_with_its_filler(tap, is_t
     bring(60, 600)
     assert not signs_off(tap)
     bring(0, count)
-    if is_timed:  # Only from here on.
-        reason = "J432: the first file is refused"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert signs_off(tap)
 
 

@@ -1,13 +1,11 @@
-"""A few wrong times may fall amid a file that is no longer kept. So may a small file that was merged in."""
+"""A few wrong times may fall amid a file that is no longer kept."""
 
 import pytest
 from msgspec.structs import replace
 
-from hypersum.errors import Refused
 from tests.capture import wire
 from tests.client.copies import with_days
-from tests.support.client.links import NOON_US, link
-from tests.support.client.overlaps import HOUR_US
+from tests.support.client.links import HOUR_US, NOON_US, link
 
 
 async def send_beside_a_gone_file(days, old, strays):
@@ -20,31 +18,10 @@ async def send_beside_a_gone_file(days, old, strays):
 
 
 @pytest.mark.parametrize("first", range(1000, 9000, 2000))
-def test_strays_within_two_seconds_get_no_file_refused(first):
-    old, strays = link(span_s=3000), link(span_s=3000, seed=1)[first : first + 3]
+@pytest.mark.parametrize("step", [1, 10], ids=["within a second", "seconds apart"])
+def test_strays_get_no_file_refused(first, step):
+    old, strays = link(span_s=3000), link(span_s=3000, seed=1)[first : first + 3 * step : step]
     with_days(lambda days: send_beside_a_gone_file(days, old, strays))
-
-
-@pytest.mark.xfail(
-    strict=True, raises=Refused, reason="P303: they look like a cutting of the file that is gone"
-)
-def test_strays_that_are_seconds_apart_get_no_file_refused():
-    old, strays = link(span_s=3000), link(span_s=3000, seed=1)[1000:1030:10]
-    with_days(lambda days: send_beside_a_gone_file(days, old, strays))
-
-
-@pytest.mark.parametrize("first", range(1000, 9000, 2000))
-@pytest.mark.parametrize("count", [20, 90])
-def test_a_cutting_that_was_merged_in_does_not_count_again(first, count):
-    old = link(span_s=3000)
-    with pytest.raises(Refused):
-        with_days(lambda days: send_beside_a_gone_file(days, old, old[first : first + count]))
-
-
-@pytest.mark.parametrize("count", [20, 200])
-def test_a_small_file_that_was_merged_in_does_not_count_again(count):
-    with pytest.raises(Refused):
-        with_days(lambda days: send_beside_a_gone_file(days, link(count), link(count)))
 
 
 def test_only_a_real_part_of_a_file_lets_a_watcher_end_a_withdrawal():

@@ -3,7 +3,6 @@
 import gzip
 import json
 import random
-import struct
 import subprocess
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -78,7 +77,7 @@ def test_a_tap_gets_room_for_a_new_file_with_large_pieces_and_none_for_a_duplica
         with pytest.raises(DiskFull, match="all its packets already"):
             client.upload("tap", "again", data, on_retry=give_up_unless_room_is_made)
         assert kept() == [*days]
-        assert client.upload("tap", "new", capture(DAY, 26)).new_packets == 26_000
+        assert client.upload("tap", "new", capture(DAY, 26)).new_packets == 99
         assert kept() == ["2026-03-03"]
 
 
@@ -98,12 +97,15 @@ def test_a_file_that_overlaps_another_gets_room_only_if_a_reading_finds_it_sound
             client.upload("tap", day, FILE_HEADER + b"".join(packets(day, 1, 24_000, 3)))
             client.publish(day)
         wait_for_all_copies(client)
-        late = packets(days[0], 2, 26_000, 0.001)
-        merge = sorted(late + packets(days[0], 1, 9, 3), key=lambda one: struct.unpack_from("<II", one))
-        with pytest.raises(Refused, match="shares packets"):
-            client.upload("tap", "merge", FILE_HEADER + b"".join(merge))
+        # So few packets that only a reading shows them to be others.
+        late = [
+            record(start_s(days[0]) + 601 + n, n, ("10.2.0.1", "10.1.0.1"), bytes(2**18 - 34))
+            for n in range(99)
+        ]
+        with pytest.raises(Refused, match="every packet of"):
+            client.upload("tap", "merge", FILE_HEADER + b"".join(late[:8] + packets(days[0], 1, 24_000, 3)))
         assert kept() == [*days]
-        assert client.upload("tap", "late", FILE_HEADER + b"".join(late)).new_packets == 26_000
+        assert client.upload("tap", "late", FILE_HEADER + b"".join(late)).new_packets == 99
         assert kept() == [days[0]]
 
 

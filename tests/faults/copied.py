@@ -1,6 +1,7 @@
 """Sends a capture and some copy of it, each whole or in appends, by turns or at once. No node fails.
 
-Every packet has a cell of its own, so the day shows exactly which count twice, and which are lost.
+Every packet has a cell of its own, so the day shows exactly how often each counts. That must be as often
+as acknowledged records have it, and a whole file must be turned away if the other is proof enough.
 
     python -m tests.faults.copied CLIENT_FILE FIRST_SEED END_SEED
 """
@@ -27,8 +28,10 @@ from tests.faults.captures import FILE_HEADER, as_pcapng
 from tests.faults.flows import FRAME_BYTES, frame
 from tests.faults.readers import CAVEAT
 
-TAKEN = ("same", "beginning", "pcapng", "other writer")  # Neither file may be refused.
-KINDS = (*TAKEN, "tail", "middle", "half", "tenth", "merge", "shorter frames")
+ONCE = "same", "beginning", "pcapng"  # Their common packets are a shared beginning.
+TAKEN = (*ONCE, "other writer", "shorter frames")  # Neither file may be refused.
+PARTS = "tail", "middle", "half", "tenth"
+KINDS = (*TAKEN, *PARTS, "merge")
 
 
 def pcap(numbers, times_us, frame_bytes=FRAME_BYTES):
@@ -56,6 +59,13 @@ def sending(client, tap, path, data, appends):
                     yield ack.packets
     except Refused:
         yield None
+
+
+def is_provable(kind, order, taps, appends):
+    """Whether the later of the two must be turned away. The first file is always sent as appends."""
+    if order == "last":  # An append is no merge, and isn't compared with another tap's files.
+        return appends == 1 or (kind in PARTS and taps[0] == taps[1])
+    return order == "first" and kind == "merge" and taps[0] == taps[1]
 
 
 def trial(client_file, seed, folder):
@@ -91,14 +101,13 @@ def trial(client_file, seed, folder):
     got = {int(IPv4Address(dst)): packets for _, dst, packets in counted}
     ends = [max(step or 0 for step in each) for each in steps]
     outcome = "refused" if None in steps[0] + steps[1] else "taken"
-    if got.keys() != {*own[: ends[0]].tolist(), *copy[: ends[1]].tolist()}:
-        outcome = "WRONG: not the packets that were acknowledged"
-    elif twice := [number for number, packets in got.items() if packets > 1]:
-        outcome = (
-            f"WRONG: {len(twice)} packets of {np.ptp(times_us[twice]) / 1e6:.1f} s count twice, {outcome}"
-        )
+    first, second = Counter(own[: ends[0]].tolist()), Counter(copy[: ends[1]].tolist())
+    if got != (first | second if kind in ONCE else first + second):
+        outcome = "WRONG: not the records that were acknowledged"
     elif outcome == "refused" and kind in TAKEN:
         outcome = "WRONG: refused"
+    elif outcome == "taken" and kind not in TAKEN and is_provable(kind, order, taps, appends[1]):
+        outcome = "WRONG: taken"
     return f"{kind}, {order}, {size=} {span_s=} {taps=} {appends=} {steps=}", outcome
 
 

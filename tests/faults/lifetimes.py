@@ -106,7 +106,8 @@ class Lifetime:
             yield program
         said = program.err.read_text()
         self.load.expect("errors", "Traceback" not in said, f"{name} of {self.day} said {said[-900:]}")
-        self.load.expect("refusal", "shares packets" not in said, f"{name} of {self.day} said {said[-900:]}")
+        is_refused = "is a copy" in said or "every packet of" in said
+        self.load.expect("refusal", not is_refused, f"{name} of {self.day} said {said[-900:]}")
 
     def write(self, name, data):
         (path := self.folder / name).parent.mkdir(exist_ok=True)
@@ -256,7 +257,8 @@ class Lifetime:
 
     def refusal(self, path, reason):
         try:
-            return self.wire.command("send", path, "--json"), "refused"
+            with as_failure():
+                return self.load.client.upload(path.parent.name, path.name, path.read_bytes()), "refused"
         except Failed as error:
             if reason not in str(error):
                 raise
@@ -266,7 +268,7 @@ class Lifetime:
         """Let the day expire into an archive, take it back, add a late file, and delete it."""
         archive, grown = self.folder / "archive", self.traffic.streams[-1]
         part = self.write("parts/part.pcap", self.traffic.pcap(grown, len(grown) // 3, len(grown) // 2))
-        self.insist(self.ask, self.refusal, part, "shares packets")
+        self.insist(self.ask, self.refusal, part, "is a copy")
         with self.running("archiving", "archive", self.day, "--to", archive):
             time.sleep(self.rng.uniform(0.3, 2))
         self.insist(self.command, "delete", self.day, "--captures")

@@ -55,7 +55,7 @@ def sound_file_refused(history):
     """A file is refused for a counted one, of whose packets it has none."""
     acknowledged = [event["id"] for event in history.answered("send")]
     event = next(e for e in history.of("send") if e["spoiled"] and e["id"] not in acknowledged)
-    event.update(spoiled=None, status=422, error=f"it shares packets with a/b (receipt {acknowledged[0]})")
+    event.update(spoiled=None, status=422, error=f"it is a copy of a/b (receipt {acknowledged[0]})")
     return "refusal"
 
 

@@ -166,11 +166,16 @@ class Tap:
             list(pool.map(self.deliver, files))
 
     def twins(self):
-        """Two captures that start alike. A beginning of 100 packets or more is added once."""
+        """Two captures that start alike. A beginning of 100 packets or more is added once.
+
+        A part of the first races with it, and one of those two is turned away.
+        """
         day = self.load.calendar.day()
         start, *ends = (self.runs(day, start_s=9 * 3600) for _ in range(3))
         first, second = self.branches(start, ends)
-        self.deliver(first)
+        [part] = self.write(ends[0][3:-3], family=first.id)
+        with ThreadPoolExecutor(2) as pool:
+            list(pool.map(self.deliver, (first, part)))
         self.deliver(second)
 
     def branches(self, start, ends, **style):

@@ -1,7 +1,6 @@
 """No published capture goes to make room for a file that would then be refused."""
 
 import asyncio
-import struct
 from unittest.mock import patch
 
 import msgspec
@@ -27,11 +26,20 @@ def records(day, count, *, net=1, every_s=10):
     return [record(start_s(day) + 600 + int(n * every_s), n, pair) for n, pair in enumerate(pairs)]
 
 
-async def with_little_room(site):
+def quiet_thread(size):
+    """So few packets amid those of `OLDEST` that only a reading shows them to be others."""
+    pair, second = ("10.2.0.1", "10.9.0.1"), start_s(OLDEST) + 605
+    return [record(second + n, n, pair, bytes(size // 8)) for n in range(8)]
+
+
+async def with_little_room(site, *, small=0):
+    """A `small` file has so few packets that a busy one of its time must itself be read for them."""
     machines = await site.found("aaa")
+    if small:
+        await site.send(FILE_HEADER + b"".join(records(OLDEST, small, net=3, every_s=3)))
     for day in OLDEST, NEWER:
         await site.send(FILE_HEADER + b"".join(records(day, 6000)))
-        site.sent[day] = 6000
+        site.sent[day] = 6000 + small * (day == OLDEST)
         await site.ask(api.Publish(day))
     await asyncio.sleep(20)
     leave_spare(150_000, machines)
@@ -111,12 +119,12 @@ def test_a_file_of_a_day_that_is_in_an_archive_gets_none(tmp_path):
 def test_the_captures_that_a_file_must_be_read_against_stay(tmp_path):
     async def scenario(site):
         await with_little_room(site)
-        late = records(OLDEST, 4000, net=2, every_s=0.003)
-        assert await wait_for_room(site, late) == ""
+        late = quiet_thread(200_000)
+        assert await wait_for_room(site, late, tap="tap") == ""
         assert await expired(site) == [NEWER]
         await site.send(FILE_HEADER + b"".join(late))
-        site.sent[OLDEST] = 10_000
-        assert (await site.ask(api.GetDay(OLDEST))).packets == 10_000
+        site.sent[OLDEST] = 6008
+        assert (await site.ask(api.GetDay(OLDEST))).packets == 6008
 
     run(scenario, tmp_path)
 
@@ -124,11 +132,10 @@ def test_the_captures_that_a_file_must_be_read_against_stay(tmp_path):
 def test_a_merge_that_only_a_reading_shows_gets_none(tmp_path):
     async def scenario(site):
         machines = await with_little_room(site)
-        merge = records(OLDEST, 4000, net=2, every_s=0.01) + records(OLDEST, 4)
-        merge.sort(key=lambda packet: struct.unpack_from("<II", packet))
+        merge = records(OLDEST, 1, net=2) + records(OLDEST, 6000)
         await wait_for_room(site, merge)
         leave_spare(10**7, machines)
-        with pytest.raises(Refused, match="shares packets"):
+        with pytest.raises(Refused, match="every packet of"):
             await site.send(FILE_HEADER + b"".join(merge))
         assert not await expired(site)
 
@@ -137,9 +144,9 @@ def test_a_merge_that_only_a_reading_shows_gets_none(tmp_path):
 
 def test_a_file_gets_none_until_it_has_been_read_as_often_as_that_takes(tmp_path):
     async def scenario(site):
-        await with_little_room(site)
+        await with_little_room(site, small=3)
         late = records(OLDEST, 4000, net=2, every_s=0.003)
-        assert await wait_for_room(site, late, rounds=1) == api.UNCOMPARED
+        assert await wait_for_room(site, late, tap="tap", rounds=1) == api.UNCOMPARED
         assert not await expired(site)
 
     run(scenario, tmp_path)
@@ -148,11 +155,10 @@ def test_a_file_gets_none_until_it_has_been_read_as_often_as_that_takes(tmp_path
 def test_health_calls_for_no_room_once_a_second_trial_has_refused_the_file(tmp_path):
     async def scenario(site):
         await with_little_room(site)
-        merge = records(OLDEST, 4000, net=2, every_s=0.01) + records(OLDEST, 4)
-        merge.sort(key=lambda packet: struct.unpack_from("<II", packet))
+        merge = records(OLDEST, 1, net=2) + records(OLDEST, 6000)
         assert await site.ask(await tried(site, merge, rounds=1)) == api.UNCOMPARED
         assert "unfit-file" in await site.health()
-        with pytest.raises(Refused, match="shares packets"):
+        with pytest.raises(Refused, match="every packet of"):
             await tried(site, merge)
         assert "unfit-file" not in await site.health()
 
@@ -171,13 +177,13 @@ def test_a_file_gets_none_once_a_part_of_it_has_come_after_its_trial(tmp_path):
     run(scenario, tmp_path)
 
 
-def test_a_restarted_writers_file_gets_room_for_the_packets_that_it_adds(tmp_path):
+def test_a_restarted_writers_file_gets_room_and_counts_whole(tmp_path):
     async def scenario(site):
         await with_little_room(site)
         restarted = records(OLDEST, 8500)[5000:]
         assert await wait_for_room(site, restarted, tap="tap") == ""
-        assert await expired(site) == [NEWER]
-        assert (await site.send(FILE_HEADER + b"".join(restarted))).new_packets == 2500
+        assert len(await expired(site)) == 1
+        assert (await site.send(FILE_HEADER + b"".join(restarted))).new_packets == 3500
 
     run(scenario, tmp_path)
 
@@ -195,7 +201,7 @@ def test_a_trial_does_not_wait_for_long_behind_slow_senders(tmp_path):
 
 def put_overlapping_file(folder, packets):
     async def scenario(site):
-        await with_little_room(site)
+        await with_little_room(site, small=3)
         late = FILE_HEADER + b"".join(records(OLDEST, packets, net=2, every_s=12 / packets))
         if not any([await offer(site, late) for _ in range(3)]):
             assert not await expired(site)

@@ -159,7 +159,6 @@ OTHERS = {
     "lost": {"east": (1, 5)},
     "lost_digests": {"east": 7},
     "neighbours": (DAYS[1],),
-    "duplicates": (("east", "ab"),),
     "first_close": FirstClose(1, 2, False, (), {}, {}),
 }
 

@@ -116,11 +116,11 @@ def test_a_folder_takes_a_file_of_the_time_of_one_that_has_gone_if_it_is_separat
     unpack("0.4.0")
     shutil.rmtree("captures")
     first_s = 1_799_064_003  # Of `north/first.pcap`, which has 600 of the day's 1,800 packets.
-    packets = [wire.packet((first_s + n) * 10**6) for n in range(7000)]
+    packets = [wire.packet((first_s + 10 + n) * 10**6) for n in range(200)]
     path = write(Path("west/a.pcap"), wire.pcap(packets))
     assert "--separate" in run("build", path, "--out", "build", code=1).err
     run("build", path, "--out", "build", "--separate")
-    assert cells_of(Path("build"), "2027-01-04").total() == 1800 + 7000
+    assert cells_of(Path("build"), "2027-01-04").total() == 1800 + 200
 
 
 def test_a_comparison_that_0_6_0_marked_as_rewritten_stays_true():

@@ -5,8 +5,6 @@ A fork begins like another stream, as a copy does whose end a power cut has spoi
 """
 
 import random
-import struct
-from bisect import bisect_right
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 from datetime import UTC, datetime
@@ -22,8 +20,6 @@ from tests.faults.captures import FILE_HEADER, SCANNER, SERVER, UNADDRESSED, WRA
 from tests.simulation.loop import DAY
 
 SHARED_START = 100
-SHARE, SAMPLE = 3 / 4, 64  # See docs/captures.md#shared-packets.
-SAMPLING_ERROR = 0.15  # Three standard deviations of a share that a sample estimates.
 FORMS = (
     *[bytes] * 3,
     *map(WRAPPERS.get, (".gz", ".zst", ".xz")),
@@ -77,33 +73,9 @@ class File:
     def days(self):
         return sorted({packet.day for packet in self.packets})
 
-    @cached_property
-    def times_us(self):
-        heads = (struct.unpack_from("<II", packet.record) for packet in self.packets)
-        return [second * 10**6 + micros for second, micros in heads]
-
-    def meets(self, other):
-        """Whether they cover some of the same time."""
-        return self.times_us[0] <= other.times_us[-1] and other.times_us[0] <= self.times_us[-1]
-
-    def may_repeat(self, other):
-        return self._repeated(other) >= SHARE - self._error(other)
-
-    def repeats(self, other):
-        """Whether only one of the two may count. An overlap of up to 2 s may go unseen, as the docs say."""
-        is_brief = min(self.times_us[-1], other.times_us[-1]) - self.times_us[0] <= 2 * 10**6
-        return not is_brief and self._repeated(other) >= SHARE + self._error(other)
-
-    def _error(self, other):
-        return SAMPLING_ERROR * (max(len(self.packets), len(other.packets)) >= SAMPLE)
-
-    def _repeated(self, other):
-        """Return the share of one's packets, in the time that both cover, which would count in both."""
-        shared = sum(a == b for a, b in zip(self.packets, other.packets, strict=False))
-        if not 0 < shared < min(SHARED_START, len(self.packets), len(other.packets)):
-            return 0
-        end_us = min(self.times_us[-1], other.times_us[-1])
-        return shared / min(bisect_right(file.times_us, end_us) for file in (self, other))
+    def is_part_of(self, other):
+        """Whether the other has all its packets, but not as a beginning. Those of `draw_parts` then cross."""
+        return self.packets[0] != other.packets[0] and {*self.packets} <= {*other.packets}
 
 
 def _pair(rng):
@@ -162,6 +134,13 @@ def draw_forks(count):
     drawn = (random.choice(tree) for _ in range(count))
     files = (File(file.tap, file.packets[: random.choice([*lengths, 120, 130, 130])]) for file in drawn)
     return list({file.name: file for file in files}.values())
+
+
+def draw_parts():
+    """Return a file, which may pass midnight, and a long or a short part of it."""
+    whole = file_of(200, start_s=86400 - random.choice([50, 200]), packets=130, cells=5)
+    first, end = random.choice([(10, 120), (10, 120), (40, 60)])
+    return [whole, File(whole.tap, whole.packets[first:end])]
 
 
 def longest(files, day):

@@ -17,7 +17,7 @@ from hypersum.plan.day import Day
 from hypersum.plan.pages import read_tiles
 from hypersum.store import layout
 from tests.matrix.oracle import summed
-from tests.simulation.captures import longest, truth, wire_bytes
+from tests.simulation.captures import SHARED_START, truth, wire_bytes
 from tests.simulation.copies import Copies, Thing
 
 BY_SOURCE = 2  # Keys with a higher first byte are the same cells by destination.
@@ -111,6 +111,7 @@ class Judge:
             for receipt in filter(lambda receipt: receipt.name, self.receipts(name)):
                 self._taken[receipt.id] = receipt
                 self._names[receipt.id].add(receipt.name)
+            self._check_parts(name, len(had) * (day.deleted == before.deleted))
             for snapshot in day.snapshots:
                 if snapshot.manifest not in self._snapshots:
                     self._check_snapshot(name, snapshot)
@@ -121,6 +122,20 @@ class Judge:
             self._check_change(before, had, day)
         if changed:
             self._check_named()
+
+    def _check_parts(self, name, first_new):
+        """No new receipt is a copy of a kept file, or a merge. A deletion may have left half of a file."""
+        receipts = [(at, one) for at, one in enumerate(self.receipts(name)) if one.name in self._files]
+        for (_, old), (at, new) in combinations(receipts, 2):
+            ours, theirs = self._files[new.name], self._files[old.name]
+            days = {*ours.days, *theirs.days}
+            if at < first_new or any(self.day(day).deleted for day in days if len(days) > 1):
+                continue
+            is_compared = new.tap == old.tap or min(len(ours.packets), len(theirs.packets)) >= SHARED_START
+            is_repeat = theirs.is_part_of(ours) or (ours.is_part_of(theirs) and old.name not in self.unkept)
+            self.require(
+                not (is_compared and is_repeat), "P2", f"{new.name} repeats {old.name}, and both count"
+            )
 
     def _check_change(self, before, had, day):
         self.require(day.deleted == before.deleted, "P1", f"{day.day} was deleted, though nobody asked")
@@ -169,8 +184,6 @@ class Judge:
         self._check_listed(name, listed, snapshot.cutoff)
         self.require(not (snapshot.version and manifest.left_out), "P5", f"{name} is published with a gap")
         files = self.files_of(r for n, r in enumerate(listed, 1) if n not in manifest.left_out)
-        for one, other in combinations(longest(files, name), 2):
-            self.require(not one.repeats(other), "P2", f"{one.name} repeats {other.name}, and both count")
         matrices = truth(files, name)
         packets = sum(count for key, count in matrices.get(WHOLE_DAY, {}).items() if key[0] <= BY_SOURCE)
         stated = manifest.periods[WHOLE_DAY].packets if manifest.periods else 0
@@ -265,10 +278,10 @@ class Judge:
         is_gone = "no longer kept" in text and not self.unkept.isdisjoint(self._names[named[1]])
         if "starts like" in text:
             is_due = is_gone and other.packets[0] == file.packets[0]
-        elif "covers the same time as" in text:
-            is_due = is_gone and file.meets(other)
+        elif "is a copy" in text:
+            is_due = file.is_part_of(other)
         else:
-            is_due = "shares packets" in text and file.may_repeat(other)
+            is_due = "every packet of" in text and other.is_part_of(file)
         self.require(is_due, "P1", error)
 
     def on_published(self, name, acknowledged):

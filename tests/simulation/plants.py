@@ -6,6 +6,7 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
+from hypersum.capture.sample import Sample
 from hypersum.control.audit.auditor import Auditor
 from hypersum.control.audit.compare import Audit
 from hypersum.control.calls.days import Days
@@ -22,6 +23,7 @@ from hypersum.protocol.watermark import Watermark
 from hypersum.store.commits import Commits
 from hypersum.store.index import DayIndex
 from hypersum.store.journal import Journal
+from hypersum.work import proving
 from hypersum.work.round import Round
 
 
@@ -44,12 +46,14 @@ def _shared_start_counted_again():
     return [patch("hypersum.plan.ledger.SHARED_START", 10**6)]
 
 
-def _shared_packets_counted_again():
+def _copy_counted_again():
     return [patch.object(Ledger, "at_same_time", lambda *_: [])]
 
 
 def _sound_fork_refused():
-    return [patch("hypersum.plan.sharing.SHARE", 1 / 2)]
+    """Any record passes for any other."""
+    every = patch.object(proving, "_holders", lambda _, theirs: set(range(len(theirs))))
+    return [patch.object(Sample, "has", lambda *_: True), every]
 
 
 def _answer_before_journal():
@@ -178,6 +182,6 @@ PLANTS = {
         *(_acknowledgement_before_commit, _answer_before_journal, _restore_takes_the_old_catalog),
         *(_deletion_without_abort, _surplus_deleted_too_soon, _one_zone_holds_all, _false_parity),
         *(_false_progress, _give_up_unchecked, _salvage_drops_receipts),
-        *(_stale_survey, _unread_taken_for_lost, _shared_packets_counted_again, _sound_fork_refused),
+        *(_stale_survey, _unread_taken_for_lost, _copy_counted_again, _sound_fork_refused),
     )
 }

@@ -60,7 +60,7 @@ class RestoreJudge(LossJudge):
         # A version of which nobody was told may be lost, and its number used again.
         last = {name: day.last_version for name, day in layout.days(entries).items()}
         self._versions = {key: root for key, root in self._versions.items() if key[1] <= last.get(key[0], 0)}
-        with patch.object(self, "_check_change"):
+        with patch.object(self, "_check_change"), patch.object(self, "_check_parts"):
             super()._committed(entries)
         for days, ledgers in self._promises:
             for name, day in days.items():

@@ -12,7 +12,7 @@ from hypersum.errors import Refused
 from hypersum.periods import WHOLE_DAY
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
-from tests.simulation.captures import FORMS, draw_files, draw_forks, truth
+from tests.simulation.captures import FORMS, draw_files, draw_forks, draw_parts, truth
 from tests.simulation.judge import BY_SOURCE, names, now_s
 from tests.simulation.restores import Restored
 from tests.simulation.whole_nodes import RECOVERY_S, draw_piece_bytes, judged
@@ -96,7 +96,7 @@ class History(Restored):
 
 
 async def run():
-    files = draw_forks(random.randint(4, 8)) + draw_files(1, midnight=True)
+    files = draw_forks(random.randint(4, 8)) + draw_files(1, midnight=True) + draw_parts()
     settings = Settings(keep_versions_s=random.choice([0, 3600]), audit_every_s=2, tile_cells=64)
     cluster = History(files, random.choice(["abca", "abcabc"]), settings, piece_bytes=draw_piece_bytes(files))
     return await judged(cluster, cluster.schedule())

@@ -1,13 +1,14 @@
 """Two uploads of the same packets, of which one is held up before its commit."""
 
 import asyncio
+from dataclasses import replace
 
 import pytest
 
 from hypersum.node.ingest import Ingest
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
-from tests.simulation.captures import file_of, spliced
+from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.whole_nodes import Cluster
 
@@ -64,11 +65,11 @@ def test_a_late_commit_of_lost_copies_does_not_undo_a_sound_upload(monkeypatch, 
         simulate(scenario(), seed)
 
 
-@pytest.mark.parametrize("packets", [10, 3000], ids=["by samples", "by a reading"])
+@pytest.mark.parametrize("packets", [10, 3000], ids=["in its sample", "beyond it"])
 def test_a_file_is_not_refused_for_one_whose_receipt_may_yet_be_lost(packets):
     """The refusal says that the other has been counted, so its sender may throw this one away."""
     first = file_of(0, start_s=0, packets=packets, cells=5)
-    copy = spliced(first, 9, file_of(1, start_s=0, packets=10))
+    copy = replace(first, packets=first.packets[3:8])
 
     async def scenario():
         cluster = Cluster([first, copy], "abcabc", Settings())
@@ -77,7 +78,7 @@ def test_a_file_is_not_refused_for_one_whose_receipt_may_yet_be_lost(packets):
         stall = asyncio.ensure_future(cluster.stall_catalog(None, 1))
         sent = asyncio.ensure_future(cluster.send(first))
         await asyncio.sleep(0.4)
-        assert "shares packets" in str(await cluster.send(copy))
+        assert "is a copy" in str(await cluster.send(copy))
         assert stall.done()
         await sent
         assert not cluster.judge.broken

@@ -10,15 +10,14 @@ from hypersum.archive.objects import ArchiveFailure, BucketObjects, FolderObject
 from hypersum.archive.reading import Archive
 from hypersum.capture.sample import US
 from hypersum.errors import PartlyCounted, Refused
-from hypersum.periods import day_of, start_s
+from hypersum.periods import start_s
 from hypersum.protocol import api
 from tests.capture import wire
 from tests.client.commands import Traffic, cells_of, run, wait_for, write
 from tests.cluster.plain import reply_to
 from tests.site.archives import Site, is_sound
-from tests.support.client.links import NOON_US, link
+from tests.support.client.links import HOUR_US, NOON_US, link
 from tests.support.client.live import Tap
-from tests.support.client.overlaps import HOUR_US
 
 OLD, FIRST, SECOND = "2026-01-01", "2026-03-01", "2026-03-02"
 
@@ -190,17 +189,13 @@ def test_a_plain_put_of_such_a_file_is_not_told_that_nothing_was_counted(site, t
     assert site.client.publish(FIRST).packets == 299
 
 
-def test_strays_amid_a_capture_that_is_gone_keep_only_themselves_out(site):
+def test_strays_amid_a_capture_that_is_gone_count(site):
     old, today = link(span_s=3000), link(1000, start_us=NOON_US + 240 * HOUR_US, seed=2)
     [day] = site.client.upload("east", "old", wire.pcap(old)).days
     site.publish(day)
     site.drop_captures(day)
     file = wire.pcap([*today[:500], *link(span_s=3000, seed=1)[1000:1030:10], *today[500:]])
-    with pytest.raises(PartlyCounted, match="no longer kept"):
-        site.client.upload("east", "file", file)
-    days = day, day_of(today[0].time_us // HOUR_US)
-    assert [site.client.publish(one).packets for one in days] == [len(old), 1000]
-    assert site.client.upload("east", "file", file, separate=True).new_packets == 3
+    days = site.client.upload("east", "file", file).days
     assert [site.client.publish(one).packets for one in days] == [len(old) + 3, 1000]
 
 
@@ -212,7 +207,7 @@ def test_an_early_copys_overlap_does_not_keep_its_files_strays_out(site, tmp_pat
         site.client.upload("east", "file", wire.pcap(packets))
     with pytest.raises(PartlyCounted):
         site.client.upload("east", "file", file := wire.pcap([*main[2700:], stray]))
-    assert site.client.publish(FIRST).packets == 6000
+    assert site.client.publish(FIRST).packets == 6600
     site.drop_captures(FIRST)
     site.take_back(OLD, archive)
     assert site.client.upload("east", "file", file).new_packets == 1

@@ -1,112 +1,58 @@
-"""Reads a piece for a print of each packet in some time, by which two captures are matched one by one."""
+"""Reads a piece for the *print* of each record in some times: a hash of all that makes it that packet.
+
+Two records that differ have one print by a chance of about 1 in 2^64. Prints are never stored.
+"""
 
 import numpy as np
 import numpy.typing as npt
 
-from hypersum.capture.census import WINDOW_PACKETS
 from hypersum.capture.compression import Chunk, Stream
-from hypersum.capture.cursor import Column, Cursor, describe
-from hypersum.capture.ends import places_of
-from hypersum.capture.formats import Format
-from hypersum.capture.framing import INTERFACE
-from hypersum.capture.records import DETAIL, Records
-from hypersum.capture.sample import US, Query
-from hypersum.capture.window import MARK_FIELDS, Sampler
+from hypersum.capture.cursor import Column, describe, read_packets
+from hypersum.capture.holes import NO_END, Holes
+from hypersum.capture.sample import DAY_US, US, Query
 from hypersum.native import _loops
 
-PRINT = np.dtype(
-    [
-        ("number", "<i8"),
-        ("time_us", "<i8"),
-        ("frame", "<u8"),  # A hash of the interface's number, the link type, the wire length and the bytes.
-        ("rank", "<u4"),  # This and the next are a mark's.
-        ("content", "<u4"),
-        ("interface", "<u4"),  # From 1, or 0 if its file describes only one.
-        ("size", "<u2"),  # The last 16 bits of the captured length from the IP header on.
-        ("is_broadcast", "?"),  # Or multicast.
-        ("is_end", "?"),  # It is one of the query's `ends`.
-    ]
-)
-_ETHERNET = 1
-_PACKET_TYPE_AT = {113: 1, 276: 10}  # In Linux's cooked headers, where 1 is a broadcast and 2 a multicast.
-Prints = npt.NDArray[np.void]
-_Words = npt.NDArray[np.uint64]
+MOST_PRINTS = 2**23  # That are compared at once.
+Prints = npt.NDArray[np.uint64]
+_Numbers = npt.NDArray[np.int64]
 
 
 def read_prints(stream: Stream, carry: bytes | None, query: Query, *, last: bool, is_ordered: bool) -> bytes:
-    """Return, in order, the first prints that a query asks for, with those of the strays near them."""
-    sampler = Sampler(WINDOW_PACKETS + 1, times_us=(query.first_us, query.last_us))
-    cursor, room = Cursor(stream, carry, last=last, sampler=sampler), np.empty(WINDOW_PACKETS, DETAIL)
-    found, count, waiting, latest = list[Prints](), 0, np.empty(0, PRINT), -WINDOW_PACKETS
-    while count < query.prints and cursor.step(WINDOW_PACKETS, room):
-        details, marks = room[: len(cursor.window)], np.frombuffer(sampler.marks, MARK_FIELDS)
-        sampler.clear()
-        own = _prints(cursor.records, details, cursor.window.packets - len(details), marks, query)
-        waiting = np.concatenate([waiting[-WINDOW_PACKETS:], own])
-        if ((query.first_us <= own["time_us"]) & (own["time_us"] <= query.last_us)).any():
-            latest = cursor.window.packets
-        if cursor.window.packets - len(details) < latest + WINDOW_PACKETS:
-            found.append(waiting)
-            count, waiting = count + len(waiting), waiting[:0]
-        if is_ordered and cursor.window.latest_s >= query.last_us // US + 2:
+    """Return the prints that a query asks for. It stops once it has more than `MOST_PRINTS`."""
+    found, count = list[bytes](), 0
+    for run in read_packets(stream, carry, last=last, skip=0, end=NO_END):
+        times_us = describe(run.data, run.details)[Column.TIME_US].view(np.int64)
+        wanted = are_wanted(query, run.first + np.arange(len(times_us)), times_us)
+        found.append(_prints(run.data, run.details[wanted], times_us[wanted]).tobytes())
+        count += int(wanted.sum())
+        if count > MOST_PRINTS or (is_ordered and times_us[-1] >= query.times[-1][1] + 3 * US):
             break
-    return np.concatenate(found or [waiting])[: query.prints].tobytes()
+    return b"".join(found)
 
 
-def _prints(records: Records, details: Prints, first: int, marks: Prints, query: Query) -> Prints:
-    data, framing = records.data, records.framing
-    times_us = describe(data, details)[Column.TIME_US].view(np.int64)
-    is_within = (query.first_us <= times_us) & (times_us <= query.last_us)
-    is_stray = (times_us < query.own_us[0]) | (query.own_us[1] < times_us)
-    at = np.flatnonzero(is_within | is_stray)
-    prints = np.zeros(len(at), PRINT)
-    prints["number"], prints["time_us"], details = first + at, times_us[at], details[at]
-    if framing.format == Format.PCAPNG:
-        interfaces = _interfaces(data, details)
-        prints["interface"] = interfaces + (len(framing.interfaces) > INTERFACE.size or interfaces.any())
-    prints["frame"] = _hashes(data, details, prints["interface"].clip(min=1).astype(np.int64))
-    _, own, marked = np.intersect1d(prints["number"], marks["number"], return_indices=True)
-    prints["rank"][own], prints["content"][own] = marks["rank"][marked], marks["content"][marked]
-    prints["size"] = details["frame"] + details["captured"] - details["ip"]
-    prints["is_broadcast"] = _are_broadcasts(data, details, prints["content"] != 0)
-    for end in query.ends:
-        prints["is_end"][places_of(end, data, details, prints["time_us"])] = True
-    return prints[prints["number"] >= query.first]
+def are_wanted(query: Query, numbers: _Numbers, times_us: _Numbers) -> npt.NDArray[np.bool_]:
+    """Whether each record, given by its index and its time, is within a query's times and ranges."""
+    wanted, days = _are_in(query.times, times_us), times_us // DAY_US
+    for day in np.unique(days[wanted]).tolist():
+        wanted &= (days != day) | _are_in(query.ranges.get(day, ()), numbers)
+    return wanted
 
 
-def _bytes_at(data: Chunk, starts: npt.NDArray[np.int64], *offsets: int) -> npt.NDArray[np.int64]:
-    """Return a row for each offset."""
-    places = np.add.outer(offsets, starts)
-    return np.asarray(np.frombuffer(data, np.uint8).take(places, mode="clip"), np.int64)
+def _are_in(ranges: Holes, values: _Numbers) -> npt.NDArray[np.bool_]:
+    return np.asarray(np.searchsorted(np.array(ranges, np.int64).ravel(), values, side="right") % 2 == 1)
 
 
-def _interfaces(data: Chunk, details: Prints) -> npt.NDArray[np.int64]:
-    """Return the interface of each pcapng block, whose type shows its byte order. A simple block has none."""
-    little, big, *own = _bytes_at(data, details["start"], 0, 3, 8, 9, 10, 11)
-    numbers = [own[1] << 8 | own[0], own[0] << 8 | own[1], own[2] << 8 | own[3]]
-    return np.asarray(np.select([np.isin(little, (2, 6)), big == 2, big == 6], numbers))
-
-
-def _are_broadcasts(data: Chunk, details: Prints, have_ip: npt.NDArray[np.bool_]) -> npt.NDArray[np.bool_]:
-    version, to_ipv4, to_ipv6 = _bytes_at(data, details["ip"], 0, 16, 24)
-    found = have_ip & np.where(version >> 4 == 6, to_ipv6 == 0xFF, to_ipv4 >= 224)
-    found |= (details["link"] == _ETHERNET) & (_bytes_at(data, details["frame"], 0)[0] % 2 == 1)
-    for link, at in _PACKET_TYPE_AT.items():
-        found |= (details["link"] == link) & np.isin(_bytes_at(data, details["frame"], at)[0], (1, 2))
-    return np.asarray(found)
-
-
-def _hashes(data: Chunk, details: Prints, interfaces: npt.NDArray[np.int64]) -> _Words:
-    """Each is a sum over the frame's words, mixed with their places. Its other fields make two more words."""
+def _prints(data: Chunk, details: npt.NDArray[np.void], times_us: _Numbers) -> Prints:
+    """Each is a sum over the frame's words, mixed with their places. Its other fields make three more."""
     if not len(details):
         return np.empty(0, np.uint64)
-    sizes = 2 + (details["captured"] + 7) // 8
+    sizes = 3 + (details["captured"] + 7) // 8
     starts, padded = np.cumsum(sizes) - sizes, bytearray(8 * int(sizes.sum()))
-    copies = np.column_stack([details["frame"], 8 * (starts + 2), details["captured"]])
+    copies = np.column_stack([details["frame"], 8 * (starts + 3), details["captured"]])
     _loops.gather(len(details), data, copies, padded)
     words = np.frombuffer(padded, np.uint64)
-    words[starts] = interfaces << 32 | details["link"]
-    words[starts + 1] = details["wire"] << 32 | details["captured"]
+    words[starts], words[starts + 1] = times_us, details["link"]
+    words[starts + 2] = details["wire"] << 32 | details["captured"]
     places = (np.arange(1, len(words) + 1) - np.repeat(starts, sizes)).view(np.uint64)
     words += places * np.uint64(0x9E3779B97F4A7C15)
     for shift, factor in (30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB), (31, 1):  # SplitMix64

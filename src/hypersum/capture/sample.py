@@ -10,10 +10,14 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
+from hypersum.capture.holes import Holes
+
 SAMPLE_MARKS = 64
 MARK = struct.Struct("<3IQ")
 US = 10**6  # In a second.
+HOUR_US, DAY_US = 3600 * US, 86400 * US
 NEVER_US = 2**63 - 1
+Ranges = dict[int, Holes]  # Some of a capture's records: by a day's number, the ranges of their indexes.
 
 
 class Mark(NamedTuple):
@@ -29,18 +33,9 @@ class Mark(NamedTuple):
         return self.rank, self.time_us
 
     @property
-    def opening(self) -> int:
-        """A hash of the 8 bytes after the IP header, such as the ports. 0 if they weren't captured."""
-        return self.content >> 16
-
-    def is_same_as(self, other: "Mark") -> bool:
-        """Whether two have one header and microsecond, and one opening if both have any.
-
-        The threads of a tap may each get a flood's header in every microsecond, but with other ports.
-        """
-        return self.order == other.order and (
-            self.opening == other.opening or not (self.opening and other.opening)
-        )
+    def record(self) -> tuple[int, int, int]:
+        """What is the same in every capture that has this very record."""
+        return self.rank, self.content, self.time_us
 
 
 class Sample(Struct, frozen=True, array_like=True, gc=False):
@@ -54,30 +49,27 @@ class Sample(Struct, frozen=True, array_like=True, gc=False):
         """Whether it marks every packet that has a time."""
         return self.marks is not None and len(self.marks) < SAMPLE_MARKS * MARK.size
 
-
-class End(Struct, frozen=True, array_like=True):
-    """A capture's first or last packet, as far as its receipt knows it. See `ends.py`."""
-
-    number: int
-    time_us: int  # The capture's earliest or latest.
-    before: bytes  # The identity before it,
-    after: bytes  # and after it.
+    def has(self, mark: Mark) -> bool | None:
+        """Whether its capture has a record with another capture's mark. None if it can't tell."""
+        if not self.first_us <= mark.time_us <= self.last_us:
+            return False
+        if self.marks is None:
+            return None
+        if MARK.pack(*mark)[:8] in self.marks and any(
+            mark.record == m.record for m in read_marks(self.marks)
+        ):
+            return True
+        return (
+            False if self.is_complete or mark.order < MARK.unpack_from(self.marks, -MARK.size)[::3] else None
+        )
 
 
 class Query(Struct, frozen=True):
-    """Asks for the marks of a capture's first few packets within a time, from an index on."""
+    """Asks about a piece's records in some times: for their prints, or for the marks of those like probes."""
 
-    first_us: int = NEVER_US  # By default no packet is within it.
-    last_us: int = 0
-    first: int = 0
-    probes: bytes = b""  # It also asks for the packets, of any time, that may be the same as these.
-    # In place of marks, it may ask for so many of `prints.py`: those within the time, and strays near them.
-    prints: int = 0
-    own_us: tuple[int, int] = 0, NEVER_US  # Packets outside this time are strays.
-    ends: tuple[End, ...] = ()  # Each print says whether it is one of these.
-
-    def covers(self, mark: Mark) -> bool:
-        return mark.number >= self.first and self.first_us <= mark.time_us <= self.last_us
+    times: Holes  # Half-open ranges of microseconds, at least one.
+    ranges: Ranges = {}
+    probes: bytes = b""  # Marks. Each is answered once at most.
 
 
 def read_marks(data: bytes) -> Iterator[Mark]:

@@ -293,10 +293,6 @@ def restore(
     trust_unsigned: Annotated[
         bool, typer.Option("--trust-unsigned", help="Believe a journal or a loss that has no proof.")
     ] = False,
-    separate: Annotated[
-        bool,
-        typer.Option("--separate", help="Count the captures that the last try named as possible repeats."),
-    ] = False,
     as_json: Json = False,
 ) -> None:
     """Recover a halted catalog from the nodes' disks, and from a backup if there is one."""
@@ -311,9 +307,7 @@ def restore(
         while not (status := cluster.call(api.NODES_ONLY)).halted and time.monotonic() < deadline:
             time.sleep(POLL_S)
         if status.halted or (trust_unsigned and status.upkeep.doubted):
-            call = api.Restore(
-                records, without, prefer.value if prefer else None, no_backup, trust_unsigned, separate
-            )
+            call = api.Restore(records, without, prefer.value if prefer else None, no_backup, trust_unsigned)
             try:
                 days = cluster.call(call, busy_s=RESTORE_PATIENCE_S)
             except Denied as denial:

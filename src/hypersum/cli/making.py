@@ -51,7 +51,9 @@ Writers = Annotated[
 ]
 Separate = Annotated[
     bool,
-    typer.Option("--separate", help="Count files that share packets with others, as separate observations."),
+    typer.Option(
+        "--separate", help="Count even a copy or a merge of counted files, as a separate observation."
+    ),
 ]
 
 

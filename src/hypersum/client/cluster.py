@@ -116,7 +116,7 @@ class Cluster(Reader):
     ) -> Ack:
         """Send a capture until it is acknowledged, or has got no further for `timeout_s`.
 
-        One that shares packets with another is refused, unless it is said to be a `separate` observation.
+        A copy or a merge of counted files is refused, unless it is said to be a `separate` observation.
         """
         from hypersum.client.upload.bodies import Body, FileSource, InMemory
         from hypersum.client.upload.driver import Upload

@@ -389,7 +389,12 @@ class Coordinator:
         try:
             await self._expired.require_packets(segment)
             verdict = await self.index.offer(
-                call.offer, check, self.term.now_s(), self.state.listed_taps, self._judging
+                call.offer,
+                check,
+                self.term.now_s(),
+                self.state.listed_taps,
+                self._judging,
+                writers=self.state.writers,
             )
         except _Restarted as found:
             return Admitted(Verdict(), self.term.witness, *found.args)
@@ -405,7 +410,7 @@ class Coordinator:
                 self.slots.lasting.on_append(segment.tap)
                 self.term.appended_s = monotonic()
             self.rounds.wake.set()
-        if verdict.ack or verdict.searches:  # A search may end in that refusal too.
+        if verdict.ack or verdict.suspicion:  # Its readings may end in that refusal too.
             await self.journal.secure(patiently=True)
         witness, reach = self.term.witness, self.journal.written
         written = Witness(self.state.lineage.term_of(reach, witness.term_id), reach)

@@ -9,6 +9,7 @@ import logging
 import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from math import inf
 from typing import Any
 
@@ -38,7 +39,7 @@ from hypersum.node.seals import Counted, Kept, Seals, Ticket, carry_digest
 from hypersum.node.shards import Shards
 from hypersum.node.spooling import NodeSpool, ReadBody, blocking_chunks, is_held
 from hypersum.node.storage import Storage
-from hypersum.node.stray_days import admit_at_least_in_part
+from hypersum.node.stray_days import require_all_days
 from hypersum.node.trials import Trial, parts_of
 from hypersum.plan import records
 from hypersum.plan.admission import MAX_FRAMING_BYTES, Offer, Verdict, require_modest
@@ -135,12 +136,9 @@ class Ingest:
             holders = Holders(follower, (kept for pairs in sent for _, kept in pairs))
             if record:
                 return uploads.Ending(record(segment, holders.boots))
+            offer = partial(require_all_days, lambda one: self._offer(one, ticket, holders))
             try:
-                ack = await admit_at_least_in_part(
-                    segment,
-                    lambda ask: admit(segment, self._pieces, ask, holders.have_all, separate=call.separate),
-                    lambda offer: self._offer(offer, ticket, holders),
-                )
+                ack = await admit(segment, self._pieces, offer, holders.have_all, separate=call.separate)
             except ShardsLost as error:
                 return uploads.Ending(None, error.nodes)
         self.acknowledged_packets += ack.new_packets

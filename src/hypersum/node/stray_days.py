@@ -1,4 +1,4 @@
-"""A day that can't judge a file's stray times keeps only those out.
+"""A day that has expired keeps only a file's stray times out.
 
 The file's other days count it. It isn't acknowledged, so its tap keeps the only copy of the strays. To send
 it again adds just those, as if their day had been deleted. See journal/waiting-strays.md.
@@ -6,38 +6,17 @@ it again adds just those, as if their day had been deleted. See journal/waiting-
 
 from collections.abc import Awaitable, Callable
 
-from msgspec.structs import replace
-
 from hypersum.errors import PartlyCounted
-from hypersum.plan.offers import Offer, Verdict, stray_days
-from hypersum.plan.receipt import Ack, Segment
-from hypersum.plan.sharing import MayRepeat
-
-Judge = Callable[[Offer], Awaitable[Verdict]]
+from hypersum.plan.offers import Offer, Verdict
 
 
-async def admit_at_least_in_part(
-    segment: Segment, admit: Callable[[Judge], Awaitable[Ack]], judge: Judge
-) -> Ack:
-    """Raises PartlyCounted if only some of its days have taken it."""
-    cause = ""
-
-    async def offer(one: Offer) -> Verdict:
-        verdict = await judge(replace(one, without_strays=bool(cause)))
-        if not (days := verdict.lacking):
-            return verdict
-        expired = (
-            f"{days[0]} has expired into an archive. To count those too, take it back with "
-            f"`hypersum archive {days[0]} --from ARCHIVE`, and send the file again"
-        )
+async def require_all_days(judge: Callable[[Offer], Awaitable[Verdict]], offer: Offer) -> Verdict:
+    """Return the verdict on an offer. Raises PartlyCounted if only some of its days have taken it."""
+    verdict = await judge(offer)
+    if days := verdict.lacking:
         raise PartlyCounted(
-            f"it is counted, but for its stray times in {', '.join(days)}: {cause or expired}"
+            f"it is counted, but for its stray times in {', '.join(days)}: {days[0]} has expired into an "
+            f"archive. To count those too, take it back with `hypersum archive {days[0]} --from ARCHIVE`, "
+            "and send the file again"
         )
-
-    try:
-        return await admit(offer)
-    except MayRepeat as error:  # A capture that it must be read against is gone.
-        if not stray_days(segment):
-            raise
-        cause = str(error)
-    return await admit(offer)
+    return verdict

@@ -115,8 +115,10 @@ class Trial:
         async def judge(offer: Offer) -> Verdict:
             nonlocal latest
             verdict: Verdict = await self._ask(Foresee(latest := offer))
-            compared.update(job.other.key for job in verdict.searches + verdict.collations)
-            compared.update(one.key for one in (*verdict.relatives, *(job.holder for job in verdict.lookups)))
+            compared.update(one.key for one in verdict.relatives)
+            compared.update(
+                one.segment.key for one in (verdict.suspicion.others if verdict.suspicion else ())
+            )
             return verdict
 
         try:

@@ -4,7 +4,7 @@ Each day decides from its own ledger alone, once an append has shown its parent.
 happen with no change in between, so two files are compared even when they arrive together.
 """
 
-from collections.abc import Collection, Generator, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Generator, Iterable, Mapping, Sequence
 from typing import cast
 
 from msgspec import Struct
@@ -12,19 +12,17 @@ from msgspec.structs import replace
 
 from hypersum.capture.census import TRUSTING_RULE
 from hypersum.capture.cutting import MAX_DAYS
-from hypersum.capture.holes import Holes
+from hypersum.capture.holes import Holes, joined, within
 from hypersum.errors import ChainEnded, Refused
 from hypersum.periods import DAY_S, day_of, start_s
-from hypersum.plan.crossings import of_relatives
 from hypersum.plan.day import Day
-from hypersum.plan.duplicates import require_counted_once, unnoted
 from hypersum.plan.file_runs import are_sound
-from hypersum.plan.inquiry import Inquiry
+from hypersum.plan.guard import Guard
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.offers import Around, Offer, Verdict, as_kept, left_elsewhere
-from hypersum.plan.overlaps import holes_of, inherited
-from hypersum.plan.receipt import Ack, Common, Parent, Receipt, Segment
-from hypersum.plan.strays import number_of
+from hypersum.plan.old_digests import require_other_time
+from hypersum.plan.old_holes import inherited
+from hypersum.plan.receipt import Ack, Parent, Receipt, Segment
 
 __all__ = [
     "Around",
@@ -46,7 +44,6 @@ class Decision(Struct, frozen=True):
     verdict: Verdict
     receipts: Mapping[str, Receipt] = {}  # New ones, by day.
     relocations: Mapping[str, tuple[int, Segment]] = {}  # By day: a receipt's index, and its new segment.
-    duplicates: tuple[str, ...] = ()  # The days that are to note it: see `duplicates.py`.
 
 
 def require_modest(parent: Parent | None) -> None:
@@ -190,72 +187,6 @@ def _counted(new: Receipt, recounts: set[tuple[int, int, Holes]]) -> Receipt:
     return new.adding(new.first, [piece for piece in pieces.values() if piece])
 
 
-def _counted_parts(segment: Segment, receipts: Mapping[str, Receipt], around: Around) -> dict[str, Receipt]:
-    """Return its receipts in the days that have it, if only those can show what its strays belong to."""
-    found = ((name, ledger, ledger.index_of(segment.key)) for name, (_, ledger) in around.items())
-    equals = {name: ledger.receipts[at] for name, ledger, at in found if at is not None}
-    if not (equals and any(new.is_stray for new in receipts.values())):
-        return {}
-    return {name: replace(equal, hours=equal.segment.census.hours) for name, equal in equals.items()}
-
-
-def _of_early_copies(segment: Segment, day: Day, ledger: Ledger) -> Iterator[Common]:
-    """Yield the runs with files that have gone, which ended within a counted file's earlier copies.
-
-    Only those copies have recorded them, and they can't be read again.
-    """
-    for key, shared in ledger.shared_with(segment.key):
-        for one in (one for one in ledger.commons.get(key, ()) if one.ours and not one.crossings):
-            at = ledger.index_of(one.other)
-            if one.ours[-1][1] < shared and at is not None and not as_kept(day, ledger, at).is_readable:
-                yield one
-
-
-def _settle(
-    offer: Offer, receipts: dict[str, Receipt], around: Around, listed_taps: Collection[str]
-) -> Generator[None, None, Verdict | None]:
-    """Give new receipts their holes, or say what must be read first. Raises Refused if they repeat others."""
-    segment = offer.segment
-    # A restore repeats what was done at first, and an earlier release left nothing out.
-    if offer.separate or (offer.restored and segment.separate is not False):
-        return None
-    recorded = (one for _, ledger in around.values() for one in ledger.commons.get(segment.key, ()))
-    counted = _counted_parts(segment, receipts, around)
-    early = (one for name in counted for one in _of_early_copies(segment, *around[name]))
-    commons = list({one.other: one for one in (*early, *recorded, *segment.commons)}.values())
-    inquiry, verdict, recounts = (
-        Inquiry(offer, commons, around, listed_taps),
-        Verdict(),
-        set[tuple[int, int, Holes]](),
-    )
-    duplicates = unnoted(offer, around, listed_taps)
-    asking = {**counted, **duplicates, **receipts}
-    if jobs := (yield from inquiry.collations(asking)):
-        return Verdict(collations=jobs)
-    for name, equal in duplicates.items():
-        require_counted_once(name, equal, segment.commons, around[name][1])
-    with_new_holes = []
-    ledgers = {number_of(name): ledger for name, (day, ledger) in around.items() if not day.off_site}
-    # Each side of a midnight keeps what is known of it, since the other may be deleted.
-    crossing = [one for one in commons if one.crossings and one not in segment.commons]
-    known = *commons, *of_relatives(segment, ledgers.values())
-    for name, new in receipts.items():
-        yield
-        if crossing:
-            receipts[name] = new = replace(
-                new, segment=replace(new.segment, commons=(*segment.commons, *crossing))
-            )
-        if (holes := holes_of(new, known, number_of(name), ledgers)) != new.segment.holes:
-            receipts[name] = replace(new, segment=replace(new.segment, holes=holes))
-            with_new_holes.append(name)
-        receipts[name], searches, lookups = inquiry.readings(name, receipts[name])
-        verdict = Verdict(searches=(*verdict.searches, *searches), lookups=(*verdict.lookups, *lookups))
-    if verdict.searches or verdict.lookups:
-        return verdict
-    receipts.update({name: _counted(receipts[name], recounts) for name in with_new_holes})
-    return Verdict(recounts=tuple(sorted(recounts))) if recounts else None
-
-
 def _other_days(offer: Offer, days: Iterable[str], name: str) -> tuple[str, ...]:
     return tuple(other for other in offer.all_days or days if other != name)
 
@@ -280,10 +211,11 @@ def judge_by_day(
     epoch: int,
     listed_taps: Collection[str] = (),
     around: Around | None = None,
+    writers: int = 1,
 ) -> Generator[None, None, Decision]:
     """Decide on an offer, given each day that it has packets in, with the segment's part in that day.
 
-    `around` has the days of its parent too, and the `neighbours` of its own.
+    `around` has the days of its parent too, and the `neighbours` of its own. Its tap has `writers`.
     A file may have hundreds of days. It yields before each, so that its caller can do other work meanwhile.
     """
     for day, _, _ in days.values():
@@ -333,14 +265,21 @@ def judge_by_day(
             continue
         first = ledger.first_new(segment)
         other_days = _other_days(offer, days, name)
-        part = replace(own, holes=inherited(segment, first, ledger))
+        # Only a restore offers a segment that has holes.
+        kept = within(own.holes, first, own.end)
+        part = replace(own, holes=joined((*inherited(segment, first, ledger), *kept)))
         new = Receipt(part, max(epoch, day.deleted), first, own.census.hours, own.packed.rules, other_days)
         # One that adds all keeps its pieces packed.
-        receipts[name] = _counted(new, recounts) if first > own.first or own.old else new
+        receipts[name] = _counted(new, recounts) if first > own.first or kept or own.old else new
     if unseen or equals or recounts:
         return Decision(Verdict(None, _best_kept(unseen), tuple(equals.values()), tuple(sorted(recounts))))
-    if verdict := (yield from _settle(offer, receipts, around, listed_taps)):
-        return Decision(verdict)
+    if not (offer.separate or offer.restored):
+        require_other_time(offer, receipts, around, listed_taps)
+        # Nothing is known of its strays in a day that isn't asked, so it may be their only copy.
+        is_excused = writers == 1 and not offer.all_days
+        guard = Guard(offer, receipts, around, listed_taps)
+        if suspicion := (yield from guard.suspicion(is_excused=is_excused)):
+            return Decision(Verdict(suspicion=suspicion))
     receipts = {name: replace(new, overlaps=ledgers[name].overlaps(new)) for name, new in receipts.items()}
     added += receipts.values()
     if not offer.restored:
@@ -354,7 +293,7 @@ def judge_by_day(
         if name not in receipts and not _is_credited(segment, ledger, index)
     )
     verdict = Verdict(replace(ack, uncredited=tuple(uncredited)))
-    return Decision(verdict, receipts, relocations, tuple(unnoted(offer, around, listed_taps)))
+    return Decision(verdict, receipts, relocations)
 
 
 def _is_credited(segment: Segment, ledger: Ledger, equal: int | None) -> bool:

@@ -19,11 +19,11 @@ from msgspec import Struct
 
 from hypersum.capture.census import SHARED_START
 from hypersum.capture.holes import within
+from hypersum.capture.sample import HOUR_US
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.file_runs import real_days
 from hypersum.plan.manifest import Gap
 from hypersum.plan.receipt import Common, Parent, Receipt, Segment
-from hypersum.plan.spans import HOUR_US
 from hypersum.plan.strays import BURST, ELSEWHERE, SMALLER, number_of, numbers_of
 from hypersum.plan.stretches import BEGINS, Edge, File, Habits, Pace, Run, Sweep, edges_of, mirrored
 

@@ -14,7 +14,6 @@ from hypersum.plan.manifest import DayInfo, Measured, Part
 
 MAX_SECURED = 16
 KEPT_WITHDRAWALS = 4  # For each tap.
-KEPT_DUPLICATES = 128
 CLOCK_ALLOWANCE_S = 3600
 
 
@@ -109,7 +108,6 @@ class Day(Struct, frozen=True, omit_defaults=True):
     lost_digests: dict[
         str, int
     ] = {}  # Of the files of `lost`. A restore or an earlier release may omit some.
-    duplicates: tuple[tuple[str, str], ...] = ()  # The latest taps and keys of `duplicates.py`.
     off_site_files: bytes = b""  # A digest of the files of `off_site`, unless an earlier release let it go.
     writers: dict[str, int] = {}  # From its archive: those of the taps that have several.
 
@@ -250,9 +248,6 @@ class Day(Struct, frozen=True, omit_defaults=True):
             first_received_s=self.first_received_s or now_s,
             last_received_s=now_s,
         )
-
-    def with_duplicate(self, tap: str, key: str) -> "Day":
-        return replace(self, duplicates=(*self.duplicates, (tap, key))[-KEPT_DUPLICATES:])
 
     def resumed_by(self, tap: str) -> "Day":
         """Note that a tap has added packets, after which its watcher may end a withdrawal."""

@@ -5,8 +5,7 @@
 
 Whatever order captures are taken in, each adds its packets from some first one on, and the sum is the
 rule's. So nothing is ever subtracted, and a round may choose the order that needs no lost capture.
-A run that two of a tap's files have in common is a hole in the later one, in any order: see `overlaps.py`.
-A capture that shares packets in any other way gets no receipt without its sender's word: see `sharing.py`.
+A copy or a merge of counted files gets no receipt: see `guard.py`.
 """
 
 from bisect import bisect_left, insort
@@ -15,7 +14,7 @@ from collections.abc import Collection, Container, Iterable, Mapping, Sequence
 from itertools import product, takewhile
 from typing import NamedTuple
 
-from hypersum.capture.census import SHARED_START
+from hypersum.capture.census import SHARED_START, HourCount
 from hypersum.plan.receipt import VOID, Common, Receipt, Segment
 
 ROTATION_S = 2  # A tap's consecutive files may share this much time.
@@ -40,13 +39,12 @@ class Ledger:
         self.olds: list[int] = []  # The indexes of those that have only the digest of format 1.
         self.crossing: list[int] = []  # The indexes of those that have packets in other days too.
         self.chains: set[bytes] = set()  # The heads of captures whose appends may yet be compacted.
-        self.repeats: dict[str, set[int]] = {}  # Those of all the receipts, by capture: see `scattered.py`.
-        self.commons: dict[str, list[Common]] = {}  # By key, and both ways round: see `overlaps.py`.
-        self.between: dict[tuple[bytes, bytes], list[Common]] = {}  # The same, by the two files.
+        self.commons: dict[str, list[Common]] = {}  # By key, and both ways round: see `old_holes.py`.
+        self.taps: set[str] = set()
+        self._outside: tuple[Collection[str], set[str]] = (), set()  # Some taps, and the others among those.
         self._indexes: dict[str, int] = {}
         self._families: dict[bytes, list[int]] = defaultdict(list)
-        # By hour and whether it has lone strays, and by tap.
-        self._times: dict[tuple[int, bool], dict[str, _Times]] = defaultdict(lambda: defaultdict(list))
+        self._times: dict[tuple[str, int], _Times] = defaultdict(list)  # By tap and hour.
         self._shared: dict[str, dict[str, int]] = {}  # The comparisons, by key and both ways round.
         self._spans: dict[tuple[str, int], dict[bytes | str, _Span]] = defaultdict(dict)  # By tap and hour.
         for receipt in receipts:
@@ -69,24 +67,20 @@ class Ledger:
         if segment.parent:
             self.chains.add(segment.head)
         self._indexes[key := segment.key] = index
-        strays, lone = receipt.strays, receipt.lone_strays
+        strays = receipt.strays
         for hour in segment.census.hours:
-            times = self._times[hour.epoch_hour, hour.epoch_hour in lone][segment.tap]
-            insort(times, (hour.last_s, hour.first_s, index))
+            insort(self._times[segment.tap, hour.epoch_hour], (hour.last_s, hour.first_s, index))
+        self.taps.add(segment.tap)
+        if segment.tap not in self._outside[0]:
+            self._outside[1].add(segment.tap)
         insort(self._families[segment.head], index)
         if segment.old and segment.head:
             self.olds.append(index)
         if receipt.other_days:
             self.crossing.append(index)
-        for sought, numbers in receipt.repeats:
-            self.repeats.setdefault(sought, set()).update(numbers)
         for one in segment.commons:
-            for own_key, own_file, common in (
-                (key, segment.sure_file, one),
-                (one.other, one.file, one.seen_from(segment)),
-            ):
-                self.commons.setdefault(own_key, []).append(common)
-                self.between.setdefault((own_file, common.file), []).append(common)
+            self.commons.setdefault(key, []).append(one)
+            self.commons.setdefault(one.other, []).append(one.seen_from(segment))
         for fact in segment.comparisons:
             if fact.shared and fact.other != key:
                 self._shared.setdefault(key, {})[fact.other] = fact.shared
@@ -110,8 +104,8 @@ class Ledger:
                 self._shared[other].pop(key)
             self.receipts[index] = VOID
         self._families[head] = [index for index in self._families[head] if index not in gone]
-        for hour, is_stray in product(receipt.segment.census.hours, (False, True)):
-            times = self._times[hour.epoch_hour, is_stray][receipt.tap]
+        for hour in receipt.segment.census.hours:
+            times = self._times[receipt.tap, hour.epoch_hour]
             times[:] = (entry for entry in times if entry[2] not in gone)
         self.receipts[indexes[-1]] = receipt
         self._note(indexes[-1])
@@ -141,12 +135,19 @@ class Ledger:
         family = (self.receipts[index] for index in reversed(self.family(head)))
         return next((receipt for receipt in family if receipt.segment.identity == identity), None)
 
-    def sequel(self, segment: Segment) -> int | None:
-        """Return the index of the append that continues a segment."""
-        family = ((index, self.receipts[index].segment.parent) for index in self.family(segment.head))
-        return next(
-            (index for index, parent in family if parent and parent.identity == segment.identity), None
-        )
+    def parts_of(self, segment: Segment) -> set[str]:
+        """Return the keys of a capture's file: its own, its appends' and its shorter or longer copies'."""
+        parts = [segment, *self._copies_of(segment)]
+        if segment.head in self.chains:
+            starts = {one.start for one in parts if one.start}  # Every append has one.
+            family = (self.receipts[index].segment for index in self.family(segment.head))
+            parts += (one for one in family if one.start in starts)
+            parts += [copy for one in parts if one.start and not one.parent for copy in self._copies_of(one)]
+        return {one.key for one in parts}
+
+    def _copies_of(self, segment: Segment) -> list[Segment]:
+        found = ((self.receipts[self._indexes[key]].segment, n) for key, n in self.shared_with(segment.key))
+        return [other for other, shared in found if shared == min(segment.end, other.end)]
 
     def relatives(self, segment: Segment) -> list[int]:
         """Return the indexes of the receipts that begin like a segment, and whose ranges meet its range."""
@@ -157,50 +158,20 @@ class Ledger:
             if other.end > segment.first and other.first < segment.end and segment.begins_like(other)
         ]
 
-    def at_same_time(
-        self, receipt: Receipt, except_taps: Container[str] = (), only_tap: str = ""
-    ) -> list[int]:
-        """Return the indexes of those whose time meets a receipt's, unless both have lone strays there.
+    def taps_outside(self, listed: Collection[str]) -> Collection[str]:
+        """Return its taps that aren't listed. The answer is kept, so a list must be replaced to change."""
+        if listed is not self._outside[0]:
+            self._outside = listed, self.taps.difference(listed)
+        return self._outside[1]
 
-        Strays that end one and begin the other may be a quiet link's. A recorder's fillers have one place.
-        """
-        found, strays = set[int](), receipt.lone_strays
-        for hour, is_stray in product(receipt.segment.census.hours, (False, True)):
-            side = None
-            if is_stray and hour.epoch_hour in strays and not (side := receipt.side_of(hour.epoch_hour)):
-                continue
-            for tap, times in self._times.get((hour.epoch_hour, is_stray), {}).items():
-                if tap == only_tap if only_tap else tap not in except_taps:
-                    later = times[bisect_left(times, (hour.first_s,)) :]
-                    found.update(
-                        index
-                        for _, first_s, index in later
-                        if first_s <= hour.last_s
-                        if not side or self.receipts[index].side_of(hour.epoch_hour) == -side
-                    )
-        found = (
-            {index for index in found if not self._has_only_such_strays(index, receipt)} if strays else found
-        )
+    def at_same_time(self, hours: Iterable[HourCount], taps: Iterable[str]) -> list[int]:
+        """Return the indexes of some taps' receipts whose seconds meet those of any of some hours."""
+        found = set[int]()
+        for hour, tap in product(hours, taps):
+            times = self._times.get((tap, hour.epoch_hour), [])
+            later = times[bisect_left(times, (hour.first_s,)) :]
+            found.update(index for _, first_s, index in later if first_s <= hour.last_s)
         return sorted(index for index in found if self.receipts[index] is not VOID)
-
-    def _has_only_such_strays(self, index: int, receipt: Receipt) -> bool:
-        """Whether it is a short early copy, whose times here are lone strays in a longer copy and in another.
-
-        The longer one has all its packets, and is compared in its place.
-        """
-        early = self.receipts[index].segment
-        hours = {hour.epoch_hour for hour in early.census.hours}
-        if early.start or not receipt.lone_strays >= hours:
-            return False
-        copies = (self._indexes[key] for key, packets in self.shared_with(early.key) if packets >= early.end)
-        return any(self.receipts[at].lone_strays >= hours for at in copies)
-
-    def of_tap(self, tap: str, first_s: int, last_s: int) -> list[Receipt]:
-        """Return a tap's receipts that have packets in some time."""
-        hours = (taps for (hour, _), taps in self._times.items() if first_s // 3600 <= hour <= last_s // 3600)
-        each = (times[bisect_left(times, (first_s,)) :] for taps in hours if (times := taps.get(tap)))
-        found = {index for later in each for _, own_s, index in later if own_s <= last_s}
-        return [one for index in sorted(found) if (one := self.receipts[index]) is not VOID]
 
     def first_new(self, segment: Segment) -> int:
         """Return where the own packets begin of a segment that comes after all these."""

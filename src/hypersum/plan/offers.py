@@ -8,11 +8,12 @@ from hypersum.capture.holes import Holes
 from hypersum.periods import day_of
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
-from hypersum.plan.overlaps import Collated, Collation
 from hypersum.plan.receipt import Ack, Segment
-from hypersum.plan.scattered import Lookup, Sighting
-from hypersum.plan.sharing import Search
+from hypersum.plan.suspicion import Findings, Suspicion
 
+# The remedies that a refusal names.
+SEPARATE = "If they are separate observations, give --separate"
+REPLACE = "To count it in the other's place, `hypersum delete` their days and fill those again"
 Around = Mapping[str, tuple[Day, Ledger]]  # The days that a decision looks at, by name.
 
 
@@ -21,14 +22,9 @@ class Offer(Struct, frozen=True):
     whole: Mapping[str, bool] = {}  # By upload: whether an equal segment was seen with all its copies.
     old_head: bytes | None = None  # If asked: see `old_digest.read_head`.
     restored: bool = False  # It was acknowledged once, so what has become of its other days is no matter.
-    separate: bool = False  # Its sender says that any packets which it shares with others were seen twice.
-    distinct: frozenset[str] = frozenset()  # The keys of those that a search has shown to have other packets.
-    sightings: tuple[Sighting, ...] = ()
-    collated: tuple[Collated, ...] = ()
-    # Only if it is `restored`: the keys of those beside which it was acknowledged.
-    companions: frozenset[str] = frozenset()
+    separate: bool = False  # Its sender says that it is neither a copy nor a merge.
+    findings: Findings = Findings()
     all_days: tuple[str, ...] = ()  # Of its file, if only some of them are asked.
-    without_strays: bool = False  # None of its `stray_days` is asked.
 
     @property
     def chain_days(self) -> list[str]:
@@ -45,9 +41,7 @@ class Verdict(Struct, frozen=True):
     equals: tuple[Segment, ...] = ()  # See whether these are whole.
     recounts: tuple[tuple[int, int, Holes], ...] = ()  # Count these pieces with these skips and holes.
     wants_old_head: bool = False
-    searches: tuple[Search, ...] = ()  # Read whether it shares packets with these.
-    lookups: tuple[Lookup, ...] = ()
-    collations: tuple[Collation, ...] = ()
+    suspicion: Suspicion | None = None  # Read whether it is a copy or a merge.
     lacking: tuple[str, ...] = ()  # Its `stray_days` that were passed over. Its sender then gets no `ack`.
 
 
@@ -60,6 +54,14 @@ def stray_days(segment: Segment) -> list[str]:
 def as_kept(day: Day, ledger: Ledger, index: int) -> Segment:
     segment = ledger.receipts[index].segment
     return segment if index >= day.expired else segment.expired()
+
+
+def is_kept(day: Day, ledger: Ledger, index: int, findings: Findings) -> bool:
+    """Whether a receipt's capture can be read, as far as an upload's readings have shown."""
+    segment = ledger.receipts[index].segment
+    return (
+        index >= day.expired and bool(segment.stored or segment.path) and segment.upload not in findings.gone
+    )
 
 
 def left_elsewhere(segment: Segment, name: str, around: Around) -> Iterator[tuple[Day, Ledger, list[int]]]:

@@ -16,7 +16,7 @@ from hypersum.capture.sample import NEVER_US, US
 from hypersum.periods import day_of
 from hypersum.plan.file_runs import Runs, kept_runs, strays_among
 from hypersum.plan.stored import PackedPieces, Piece, Stored, join_hours, pack, unpack
-from hypersum.plan.strays import Strays, may_be_burst, number_of, stray_hours, strays_by_day
+from hypersum.plan.strays import Strays, number_of, stray_hours, strays_by_day
 
 
 class Comparison(Struct, frozen=True, array_like=True, gc=False):
@@ -28,7 +28,7 @@ class Comparison(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Crossing(Struct, frozen=True, array_like=True, gc=False):
-    """Consecutive packets that two files both have, but date in different days. See `crossings.py`."""
+    """Consecutive packets that two files both have, but date in different days."""
 
     packets: int
     ours: int  # The index of the first in each file,
@@ -38,7 +38,7 @@ class Crossing(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Common(Struct, frozen=True, array_like=True, gc=False, omit_defaults=True):
-    """Another such fact: the packets that it has in common with a file of its tap. See `overlaps.py`."""
+    """What an earlier release found it to have in common with a file of its tap. See `old_holes.py`."""
 
     other: str  # That segment's key,
     file: bytes  # and its `sure_file`.
@@ -75,7 +75,7 @@ class OldDigest(Struct, frozen=True, gc=False):
 
 
 class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
-    """A file, or one live append. Its name is no part of its identity, but see `writers.py`."""
+    """A file, or one live append. Its name decides nothing."""
 
     upload: str  # The owner of its blobs.
     tap: str
@@ -111,6 +111,11 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     @property
     def census(self) -> PieceCensus:
         return self.packed.census
+
+    @property
+    def marks(self) -> bytes:
+        """Those of its sample. Releases before 0.7.0 took none."""
+        return self.census.sample.marks or b"" if self.census.sample else b""
 
     @property
     def first(self) -> int:
@@ -260,9 +265,6 @@ class Recount(Struct, frozen=True, gc=False):
         return self.segment.holes_in(self.index, self.skip)
 
 
-Repeats = tuple[tuple[str, tuple[int, ...]], ...]  # Captures' keys, each with the indexes of some packets.
-
-
 class Receipt(Struct, frozen=True, gc=False):
     """A segment in one day, and what that day adds of it. A snapshot's own list has the last word."""
 
@@ -275,7 +277,6 @@ class Receipt(Struct, frozen=True, gc=False):
     overlaps: tuple[str, ...] = ()  # The tap's earlier files that cover the same time with other packets.
     compacts_from: int = 0  # It stands for the receipts of its capture from this number up to its own.
     resent: bool = False  # Its bytes are those of a later upload, which added nothing.
-    repeats: Repeats = ()  # The marked packets that it showed to be in two of the day's captures.
 
     @property
     def id(self) -> str:
@@ -311,19 +312,6 @@ class Receipt(Struct, frozen=True, gc=False):
         return found.union(own.strays.hours) if own.strays.hours else found
 
     @property
-    def lone_strays(self) -> frozenset[int]:
-        """Those of its `strays` in which it isn't compared with another file's."""
-        strays, hours = self.strays, self.segment.census.hours
-        return strays and strays.difference(h.epoch_hour for h in hours if may_be_burst(h))
-
-    def side_of(self, epoch_hour: int) -> int:
-        """Return -1 or 1 if a stray hour is before or after its own, in time and in its file. Otherwise 0."""
-        census, strays = self.segment.census, self.strays
-        own = (hour.epoch_hour for hour in census.hours if hour.epoch_hour not in strays)
-        sides = {1 if hour < epoch_hour else -1 for hour in own}
-        return sum(sides) if census.sample and census.sample.is_ordered else 0
-
-    @property
     def main_hours(self) -> tuple[HourCount, ...]:
         """The hours that it adds, without the stray ones."""
         strays = self.strays
@@ -331,7 +319,7 @@ class Receipt(Struct, frozen=True, gc=False):
 
     @property
     def covered_hours(self) -> tuple[HourCount, ...]:
-        """Its `main_hours` that are no strays in its file so far. Overlaps are still sought in the others."""
+        """Its `main_hours` that are no strays in its file so far."""
         main, strays = self.main_hours, self.segment.strays_so_far
         return tuple(hour for hour in main if hour.epoch_hour not in strays) if strays else main
 

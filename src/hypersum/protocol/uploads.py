@@ -225,7 +225,7 @@ class EndUpload(Call[Ending], frozen=True):
     stripes: tuple[tuple[tuple[str, bytes], ...], ...]  # Each shard's slot, and what its node replied.
     counts: tuple[bytes, ...]
     parent: Parent | None = None
-    separate: bool = False  # Take it even if it shares packets with other captures.
+    separate: bool = False  # Take it even if it is a copy or a merge of counted captures.
 
 
 class SendBundle(Call[list[Ack | None]], frozen=True):

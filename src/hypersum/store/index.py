@@ -7,7 +7,7 @@ before it is committed. Only an offer may be judged in several steps, and then a
 
 import asyncio
 from collections import Counter, defaultdict
-from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from itertools import accumulate
 from math import isinf
@@ -193,7 +193,7 @@ class DayIndex:
 
     def _passed_over(self, offer: Offer, names: Sequence[str]) -> set[str]:
         """Return the days that can't judge a file's stray times. Its other days go on without them."""
-        unable = {name for name in names if offer.without_strays or self.day(name).off_site}
+        unable = {name for name in names if self.day(name).off_site}
         return unable.intersection(stray_days(offer.segment)) if unable and not offer.restored else set()
 
     def basis(self, names: Iterable[str]) -> object:
@@ -213,6 +213,7 @@ class DayIndex:
         listed_taps: Collection[str] = (),
         judging: Stints | None = None,
         *,
+        writers: Mapping[str, int] = {},
         dry_run: bool = False,
     ) -> Verdict:
         """Record a segment if its days take it. `check` may refuse it at the moment of decision.
@@ -247,7 +248,8 @@ class DayIndex:
                     offer = replace(offer, all_days=tuple(names))
                 around = {name: (self.day(name), self._ledgers[name]) for name in wanted()}
                 days = {name: (*around[name], own) for name, own in parts.items() if name not in away}
-                basis, steps = self.basis(around), judge_by_day(offer, days, 0, listed_taps, around)
+                steps = judge_by_day(offer, days, 0, listed_taps, around, writers.get(offer.segment.tap, 1))
+                basis = self.basis(around)
                 decision = await judging.run(steps, still_holds, stint_s)
             stint_s *= 4  # A day that is compacted all the time mustn't put it off for ever.
         puts = dict[str, object]()
@@ -270,9 +272,7 @@ class DayIndex:
             self._ledgers[name].relocate(index, copy)
             puts[layout.resent_key(name, index + 1)] = copy
             self.edits[name] += 1
-        for name in decision.duplicates:
-            self.remember(self.day(name).with_duplicate(offer.segment.tap, offer.segment.key))
-        self._stage(list(map(self.day, (*decision.receipts, *decision.duplicates))), puts)
+        self._stage(list(map(self.day, decision.receipts)), puts)
         return (
             replace(decision.verdict, lacking=(*sorted(away),)) if decision.verdict.ack else decision.verdict
         )

@@ -126,7 +126,9 @@ def identities_of(segment: Segment, after: Sequence[int]) -> list[bytes]:
 
 
 def search_original(segment: Segment, query: Query) -> bytes:
-    """Raises NotFound unless the file still begins as it did. To check it all would cost a reading."""
+    """Raises NotFound unless the file is as it was. For a probe, it need only begin as it did."""
+    if not query.probes:
+        identities_of(segment, ())
     carry, sample = beginning(segment.census.rule), segment.census.sample
     count, identity = (SHARED_START, segment.start) if segment.start else (1, segment.head)
     with _reading(segment) as file:

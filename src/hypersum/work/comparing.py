@@ -11,9 +11,9 @@ from operator import eq
 
 from hypersum.capture.old_digest import digest_prefix
 from hypersum.capture.pieces import SHARED_START
-from hypersum.errors import NotFound
+from hypersum.errors import NotFound, Refused
+from hypersum.plan.offers import REPLACE, SEPARATE
 from hypersum.plan.receipt import Comparison, Segment
-from hypersum.plan.sharing import uncomparable, uncomparable_beginning
 from hypersum.work.pieces import Pieces
 from hypersum.work.site import all_of
 
@@ -66,10 +66,17 @@ async def compare(
                 shared = await _shared(own, _Identities(pieces, other))
         except NotFound as error:
             shared = await _inferred(own, other, kept)
+            gone = (
+                f"starts like {other.origin} (receipt {other.id}), which is no longer kept to compare with: "
+                "if it is a copy of that file, it has been counted already"
+            )
             if not shared and segment.start and segment.start == other.start:
-                raise uncomparable_beginning(other) from error
+                raise Refused(
+                    f"for {SHARED_START} packets or more, it {gone}. If it goes on with other packets, "
+                    f"cut out just those with `editcap`. {REPLACE}"
+                ) from error
             if not (shared or separate):
-                raise uncomparable(other, "starts like") from error
+                raise Refused(f"it {gone}. {REPLACE}. {SEPARATE}") from error
         facts.append(Comparison(other.key, shared))
     return facts
 

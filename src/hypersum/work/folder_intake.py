@@ -1,6 +1,7 @@
 """Takes a file that `build` has read into a folder, and keeps the folder's paths pointing at its captures."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from typing import BinaryIO, TypeVar
 
 from msgspec.structs import replace
@@ -20,12 +21,18 @@ T = TypeVar("T")
 
 
 async def take_in(
-    segment: Segment, crew: Crew, index: DayIndex, *, lasts: bool, separate: bool, insists: bool = False
+    segment: Segment,
+    crew: Crew,
+    index: DayIndex,
+    writers: Mapping[str, int],
+    *,
+    lasts: bool,
+    separate: bool,
+    insists: bool = False,
 ) -> Ack:
     """A pipe's copy doesn't last, so it never takes the place of an earlier reading."""
-    ack = await admit(
-        segment, _Reading(segment, crew, lasts), index.offer, separate=separate, insists=insists
-    )
+    offer = partial(index.offer, writers=writers)
+    ack = await admit(segment, _Reading(segment, crew, lasts), offer, separate=separate, insists=insists)
     for day in ack.days if lasts else ():
         await _adopt_beginnings(segment, day, crew, index)
     return ack

@@ -7,14 +7,12 @@ from msgspec.structs import replace
 from hypersum.capture.old_digest import read_head
 from hypersum.errors import Refused, Unavailable
 from hypersum.plan.admission import Offer, Verdict
-from hypersum.plan.overlaps import Collated
 from hypersum.plan.receipt import Ack, Segment
-from hypersum.plan.scattered import Sighting
 from hypersum.plan.stored import CAPTURES
-from hypersum.work.collating import collate
+from hypersum.plan.suspicion import Findings
 from hypersum.work.comparing import compare
 from hypersum.work.pieces import Pieces, Recount
-from hypersum.work.searching import sight
+from hypersum.work.proving import examine
 from hypersum.work.site import all_of
 
 
@@ -32,20 +30,16 @@ async def admit(
 
     `is_kept` asks the nodes that took a new upload. With a zone away, those aren't its shards' homes.
     One that is `restored` has been acknowledged already, in a history that a restore joins with this one.
-    One whose sender says that it is a `separate` observation isn't refused for sharing packets.
-    A caller that can try again later `insists` on reading even a file that it only touches in time.
+    One whose sender says that it is a `separate` observation isn't taken for a copy or a merge.
+    A caller that can try again later `insists` on reading each file that it may be a copy of.
     """
     if segment.census.misread_form and not restored:
         raise Refused(f"offset 0: it is {segment.census.misread_form}")
-    whole, old_head, distinct = dict[str, bool](), None, frozenset[str]()
+    whole, old_head, findings = dict[str, bool](), None, Findings()
     unreadable: object = None
-    seen: tuple[Sighting, ...] = ()
-    collated: tuple[Collated, ...] = ()
     segment = segment if restored else replace(segment, separate=separate)
     lost = Unavailable("the upload has lost some of its pieces: send it again")
-    while not (
-        verdict := await offer(Offer(segment, whole, old_head, restored, separate, distinct, seen, collated))
-    ).ack:
+    while not (verdict := await offer(Offer(segment, whole, old_head, restored, separate, findings))).ack:
         if verdict.wants_old_head:
             old_head = await pieces.read(segment, read_head)
         found = await all_of(map(pieces.is_whole, verdict.equals))
@@ -55,30 +49,20 @@ async def admit(
             raise lost
         try:
             facts = await compare(pieces, segment, verdict.relatives, separate=separate)
-            seen += tuple(await sight(pieces, segment, verdict.searches, verdict.lookups))
-            read = await collate(pieces, segment, verdict.collations, insists=insists, restored=restored)
         except Refused as error:
             # A relative's bytes also go when a re-send replaces them, it is compacted, or its day is deleted.
-            if (
-                not error.__cause__
-                or (asked := (verdict.relatives, verdict.searches, verdict.collations)) == unreadable
-            ):
+            if not error.__cause__ or verdict.relatives == unreadable:
                 raise
-            unreadable = asked
+            unreadable = verdict.relatives
             continue
+        if verdict.suspicion:
+            findings = await examine(pieces, segment, verdict.suspicion, findings, insists=insists)
         jobs = [
             Recount(replace(segment, holes=holes), index, skip) for index, skip, holes in verdict.recounts
         ]
         trimmed = await pieces.count(jobs, f"{CAPTURES}/{segment.upload}") if jobs else []
         if None in trimmed:
             raise lost
-        distinct |= {search.other.key for search in verdict.searches}
-        comparisons, collated = (*segment.comparisons, *facts), (*collated, *read)
-        commons = *segment.commons, *(one.common for one in read if one.common)
-        segment = replace(
-            segment,
-            comparisons=comparisons,
-            commons=commons,
-            trimmed=(*segment.trimmed, *filter(None, trimmed)),
-        )
+        comparisons, recounted = (*segment.comparisons, *facts), (*segment.trimmed, *filter(None, trimmed))
+        segment = replace(segment, comparisons=comparisons, trimmed=recounted)
     return verdict.ack

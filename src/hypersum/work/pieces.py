@@ -52,7 +52,7 @@ class Pieces(Protocol):
         """
 
     async def search(self, segment: Segment, index: int, query: Query) -> bytes:
-        """Return the marks that a query asks for of one piece. Raises as `identities` does."""
+        """Return the marks or prints that a query asks for of one piece. Raises as `identities` does."""
 
     async def read(self, segment: Segment, reader: Callable[[BinaryIO], T]) -> T:
         """Run a blocking function on a whole capture, as it was sent."""

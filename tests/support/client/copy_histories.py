@@ -56,12 +56,8 @@ class File(NamedTuple):
         return NG.packet(second * per_s + ticks, self.frame(n))
 
     def may_repeat(self, other):
-        """Whether it is another form of the other's packets, or has their headers and times after a fork."""
-        if self.boot != other.boot:
-            return False
-        if other.fork == GREETINGS:
-            return self.tap.is_steady or self.fork == FORK < self.end
-        return self.forms != other.forms or (self.tap.is_steady and self.fork != other.fork)
+        """Whether it is another form of the other's packets, some of which may have stayed as they were."""
+        return self.boot == other.boot and self.forms != other.forms
 
     def is_in_1970(self):
         return any(n < self.end for n in (*self.tap.unset, *(self.tap.untimed if self.forms else ())))
@@ -85,16 +81,17 @@ async def refusal_of(days, file, rule=COUNTING_RULE):
         await days.send(data_of(file), rule=rule)
     except Refused as refusal:
         assert await days.packets() == before
-        assert "--separate" in str(refusal)
+        assert any(cause in str(refusal) for cause in ("is a copy", "every packet of", "no longer kept"))
         return str(refusal)
     assert await days.packets() >= file.frames(), "it is acknowledged without some packets"
     return ""
 
 
-async def check_once(days, boots, tap, spoiled=()):
-    """The `spoiled` frames may count twice."""
+async def check_once(days, boots, tap, forms=1):
+    """A frame may count once for each of so many `forms`."""
     held = await days.packets()
     assert held == await days.packets(backwards=True)
-    held -= Counter(spoiled)
     greetings = File(tap).frames(GREETINGS)
-    assert all(count <= (boots if frame in greetings else 1) for frame, count in held.items()), "repeated"
+    assert all(count <= forms * (boots if frame in greetings else 1) for frame, count in held.items()), (
+        "repeated"
+    )

@@ -4,7 +4,7 @@ from functools import cache
 
 from tests.capture import forms, wire
 
-NOON_US = forms.NOON * 10**6
+US, HOUR_US, NOON_US = 10**6, 3600 * 10**6, forms.NOON * 10**6
 ARP = wire.Packet(0, forms.MACS + b"\x08\x06" + bytes(28), ("unaddressed", "ethertype-0x0806"))
 KEEPALIVES = [ARP, wire.packet(0), wire.packet(0, pair=("2001:db8::1", "2001:db8::2"))]
 

@@ -24,7 +24,7 @@ async def join(world, common, ends):
     await world.take_over()
 
 
-async def take_in(world, read, *, separate=False):
+async def take_in(world, read):
     """Give up what is stuck once a refusal has named it. Return whether anything was kept unexplained."""
     state, storage = SimpleNamespace(down=(), lineage=Lineage(), listed_taps=()), SimpleNamespace(part=read)
     term = SimpleNamespace(
@@ -38,8 +38,7 @@ async def take_in(world, read, *, separate=False):
             try:
                 orphans.refuse_if_stuck()
             except HypersumError:
-                orphans.take_as_separate() if separate else orphans.give_up(1)
-                separate = False
+                orphans.give_up(1)
         await taking
     world.kept_uploads = {one for call in term.unexplained.add.mock_calls for one in call.args[1]}
     return term.unexplained.add.called

@@ -18,7 +18,7 @@ from hypersum.control.state.machine import State
 from hypersum.errors import Busy, HypersumError, NotFound
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import Measured
-from hypersum.plan.overlaps import resting_on
+from hypersum.plan.old_holes import resting_on
 from hypersum.plan.receipt import Receipt
 from hypersum.protocol import api
 from hypersum.store.index import DayIndex

@@ -59,8 +59,6 @@ class Restoring:
         state = self._state
         self._opening.give_up(call.without)
         self._orphans.give_up(call.without)
-        if call.separate:
-            self._orphans.take_as_separate()
         if call.trust_unsigned and state.doubted:
             await self._halt_for_claims()
         if state.founded or not state.is_trusted:

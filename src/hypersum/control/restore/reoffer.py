@@ -7,24 +7,21 @@ import asyncio
 import logging
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
-from itertools import product
 from time import monotonic
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from hypersum.capture.holes import within
-from hypersum.control.restore.rejoining import rejoined
+from hypersum.control.restore.kept_holes import Runs
 from hypersum.control.state.catalog_proof import names_text
 from hypersum.control.state.term import Term
 from hypersum.errors import HypersumError, NotFound
+from hypersum.periods import day_of
 from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict, judge
 from hypersum.plan.day import Day
-from hypersum.plan.offers import as_kept
-from hypersum.plan.overlaps import Collated
-from hypersum.plan.receipt import Common, Receipt, Segment
-from hypersum.plan.sharing import BeginsAlike, MayRepeat, refusal
+from hypersum.plan.receipt import Receipt, Segment
+from hypersum.plan.strays import number_of
 from hypersum.store import layout
 from hypersum.store.blob_names import epoch_of
 from hypersum.store.index import DayIndex, read_lists
@@ -55,6 +52,7 @@ class _Orphan(NamedTuple):
     segment: Segment
     has_expired: bool = False
     other_days: tuple[str, ...] = ()
+    is_compacted: bool = False
 
 
 def _side_of(key: str) -> tuple[str, str]:
@@ -68,17 +66,8 @@ class Orphans:
         self._given_up, self._refused = 0, False
         self._stuck: dict[str, str] = {}  # By key, what has long been failing and why.
         self._parts = defaultdict[str, dict[str, _Orphan]](dict)  # By upload, and by day.
-        # By `_side_of`: the keys of the captures that were acknowledged beside each other.
-        self._companions = defaultdict[tuple[str, str], frozenset[str]](frozenset)
-        # By `sure_file`, and by key: the runs in common with others, each with the key of the copy read.
-        self._runs = defaultdict[bytes | str, dict[tuple[str, Common], None]](dict)
-        self._suspects: dict[str, str] = {}  # By key, the origins of the captures that may repeat others.
-        self._named, self._separate = set[str](), set[str]()  # Those told to an operator, and vouched for.
+        self._runs = defaultdict[str, Runs](Runs)  # By day.
         self._untaken = defaultdict[str, set[str]](set)  # By day, the uploads that it may be left without.
-
-    def take_as_separate(self) -> None:
-        if self._named - self._separate:
-            self._separate, self._stuck = self._separate | self._named, {}
 
     def give_up(self, nodes: int) -> None:
         """Until an operator has been told what is stuck, the number means the nodes that held the journal."""
@@ -87,7 +76,7 @@ class Orphans:
 
     def refuse_if_stuck(self) -> None:
         if obstacle := self.obstacle:
-            self._refused, self._named = True, set(self._suspects)
+            self._refused = True
             raise HypersumError(f"the restore hasn't ended: {obstacle}")
 
     def _absent(self) -> list[str]:
@@ -101,12 +90,11 @@ class Orphans:
             return ""
         days = names_text(sorted(set(map(_day_of, self._stuck))))
         start = f"start node {names_text(absent)}, or " if absent else ""
-        names = names_text(sorted(self._suspects.values()))
         return (
             f"acknowledged captures of {days} can't be taken in ({next(iter(self._stuck.values()))}): {start}"
             f"run this again with --without {needed}, which keeps them on the disks uncounted, "
             "and marks those days as possibly incomplete"
-        ) + f". With --separate, it counts {names}" * bool(names)
+        )
 
     async def take_in(self) -> None:
         # In the order of their keys, an append comes after its parent, and a re-send after what it heals.
@@ -115,7 +103,7 @@ class Orphans:
         left = {key: value for key, value in left.items() if not key.startswith(PUBLISHED)}
         progressed_s = monotonic()
         while failures := await self._offer(left):
-            if len(failures) < len(left) or not self._separate.isdisjoint(self._suspects):
+            if len(failures) < len(left):
                 progressed_s = monotonic()
             left = {key: left[key] for key in failures}
             self._stuck = failures if monotonic() > progressed_s + STUCK_S else {}
@@ -149,24 +137,15 @@ class Orphans:
     async def _offer(self, left: Mapping[str, bytes]) -> dict[str, str]:
         """Return, by key, why some of a record's receipts can't be taken in now."""
         failures, orphans = dict[str, str](), list[_Orphan]()
-        keys = dict[tuple[str, str], set[str]]()
         for key, value in left.items():
             try:
-                orphans += (own := await self._orphans_in(key, value))
-                if own and _side_of(key) not in keys:
-                    keys[_side_of(key)] = await self._common_keys(key)
-                keys.get(_side_of(key), set()).update(one.segment.key for one in own)
+                orphans += await self._orphans_in(key, value)
             except HypersumError as error:
                 failures[key] = f"the receipts of {_day_of(key)}: {error}"
-        for side, more in keys.items():
-            self._companions[side] |= more
         for orphan in orphans:
             self._parts[orphan.segment.upload].setdefault(_day_of(orphan.record), orphan)
-            for one in orphan.segment.commons:
-                self._runs[one.file][one.other, one.seen_from(orphan.segment)] = None
-                for copy in orphan.segment.sure_file, orphan.segment.key:
-                    self._runs[copy][orphan.segment.key, one] = None
-        suspects, separate, unread = dict[str, str](), self._separate, set(map(_day_of, failures))
+            self._runs[_day_of(orphan.record)].note(orphan.segment)
+        unread = set(map(_day_of, failures))
         self._untaken.clear()
         for upload, parts in self._parts.items() if unread else ():
             for name in unread.intersection(day for part in parts.values() for day in part.other_days):
@@ -178,10 +157,6 @@ class Orphans:
                 if orphan.other_days or not orphan.has_expired:
                     self._untaken[_day_of(orphan.record)].add(orphan.segment.upload)
                 failures.setdefault(orphan.record, f"{orphan.segment.origin}: {error}")
-                may_be_separate = isinstance(error, MayRepeat) and not isinstance(error, BeginsAlike)
-                if may_be_separate and orphan.segment.key not in separate:
-                    suspects[orphan.segment.key] = orphan.segment.origin
-        self._suspects = suspects
         return failures
 
     def _bounds(self, key: str) -> tuple[int, int]:
@@ -189,12 +164,6 @@ class Orphans:
         day, bounds = _side_of(key)
         least, had, *_ = map(int, bounds.split("-")) if bounds else (self._index.day(day).deleted, 0)
         return least, had
-
-    async def _common_keys(self, key: str) -> set[str]:
-        """Return those of a day's receipts from before a record's history parted from it."""
-        (least, had), ledger = self._bounds(key), await self._index.ledger(_day_of(key))
-        receipts = ((at, ledger.receipts[at]) for at in ledger.real_from(0))
-        return {one.segment.key for at, one in receipts if at < had or one.epoch < least}
 
     async def _orphans_in(self, key: str, value: bytes) -> list[_Orphan]:
         """Return the unsettled ones that a day's record holds or names."""
@@ -216,7 +185,7 @@ class Orphans:
             self._doubt(_day_of(key))
         # Void receipts have no day, nor have those of format 1 that added nothing.
         return [
-            _Orphan(key, r.segment, at < expired, r.other_days)
+            _Orphan(key, r.segment, at < expired, r.other_days, bool(r.compacts_from))
             for at, r in enumerate(receipts)
             if r.segment.days
             if (r.epoch >= least and at >= had) or (at >= expired and await self._may_heal(r))
@@ -237,7 +206,7 @@ class Orphans:
         return False
 
     async def _admit(self, orphan: _Orphan) -> None:
-        segment, index, listed_taps = orphan.segment, self._index, self._state.listed_taps
+        segment, index = orphan.segment, self._index
         [day] = segment.days
         at = (ledger := await index.ledger(day)).index_of(segment.key)
         # One that the day has already may have healed a loss, so its bytes must not be dropped.
@@ -245,97 +214,21 @@ class Orphans:
         if at is not None and not (other_bytes and await self._pieces.is_whole(segment)):
             return
         is_gone = at is None and orphan.has_expired and not await self._pieces.is_whole(segment)
-        parts, companions = [segment], self._companions[_side_of(orphan.record)]
-        if at is None and not is_gone and segment.separate is False:  # No other gets any holes.
-            for part in await self._other_parts(orphan):
-                parts.append(part.segment)
-                companions |= self._companions[_side_of(part.record)]
-        whole = rejoined(parts)
-        if at is None and not segment.separate:
-            whole = await self._with_later_runs(whole)
-        for name in (
-            whole.days if segment.key in self._separate else ()
-        ):  # An exact overlap still counts once.
-            others = await index.ledger(name)
-            companions |= {others.receipts[at].segment.key for at in others.real_from(0)}
-        all_days = tuple(sorted({*whole.days, *orphan.other_days}))
-        if at is None and segment.separate is None and not (is_gone or segment.old):
-            await self._require_apart(segment, companions, all_days)
+        if at is None:
+            runs = self._runs[day].of(segment, is_compacted=orphan.is_compacted)
+            names = {day, *(day_of(24 * one.their_day) for run in runs for one in run.crossings)}
+            ledgers = {number_of(name): await index.ledger(name) for name in names}
+            segment = self._runs[day].with_holes(segment, runs, ledgers)
 
         async def offer(one: Offer) -> Verdict:
-            one = replace(one, companions=companions, all_days=all_days)
+            one = replace(one, all_days=tuple(sorted({day, *orphan.other_days})))
             # No round could add it, so the day would never take another file.
             days = {day: (index.day(day), ledger, one.segment)}
-            if is_gone and any(new.packets for new in judge(one, days, 0, listed_taps).receipts.values()):
+            if is_gone and any(new.packets for new in judge(one, days, 0).receipts.values()):
                 raise NotFound("it has expired, and is only in a matrix that the restore replaces")
-            return await index.offer(one, listed_taps=listed_taps)
+            return await index.offer(one)
 
-        await admit(whole, self._pieces, offer, restored=True)
-
-    async def _with_later_runs(self, own: Segment) -> Segment:
-        """Return a capture with the runs that later ones left to it, if a day has those without a hole.
-
-        Both histories may have taken such a file, and only the receipt that lost knows of the run.
-        Raises MayRepeat if a run is known only of a copy that the day lacks, and no reading will show it.
-        """
-        commons = {one.other: one for one in own.commons}
-        copies: list[bytes | str] = [own.sure_file, *(fact.other for fact in own.comparisons if fact.shared)]
-        known = (pair for copy in copies for pair in self._runs[copy])
-        runs = [pair for pair in known if within(pair[1].ours, own.first, own.end)]
-        for name, (key, run) in product(own.days, sorted(runs, key=lambda pair: pair[0] != own.key)):
-            ledger = await self._index.ledger(name)
-            if run.other in commons or (at := ledger.index_of(run.other)) is None:
-                continue
-            if key != own.key and ledger.index_of(key) is not None:
-                continue  # That copy has the packets, or their hole.
-            other, may_have_holes = as_kept(self._index.day(name), ledger, at), own.separate is False
-            if may_have_holes and key == own.key:
-                commons[run.other] = run
-            elif own.key not in self._separate and not (
-                may_have_holes and other.is_readable and await self._pieces.is_whole(other)
-            ):
-                raise refusal(other)
-        return replace(own, commons=(*own.commons, *(r for r in commons.values() if r not in own.commons)))
-
-    async def _require_apart(
-        self, segment: Segment, companions: frozenset[str], all_days: tuple[str, ...]
-    ) -> None:
-        """Raise MayRepeat if a capture that an earlier release took shares packets with another history's.
-
-        It may have come with `--separate`, so nothing of it may be left out.
-        """
-        index, apart, read = self._index, list[Collated](), dict[str, Segment]()
-
-        async def foresee(one: Offer) -> Verdict:
-            for common in one.segment.commons:
-                raise refusal(read[common.other])
-            while True:
-                asked = replace(
-                    one, companions=companions, all_days=all_days, collated=(*one.collated, *apart)
-                )
-                verdict = await index.offer(asked, listed_taps=self._state.listed_taps, dry_run=True)
-                others = {job.other.key: job.other for job in verdict.collations}
-                read.update(others)
-                if not (known := others.keys() & companions):
-                    return verdict
-                apart.extend(Collated(others[key].upload, True, is_apart=True) for key in sorted(known))
-
-        ledgers = [await index.ledger(name) for name in segment.days]
-        if any(one.receipts[at].segment.key not in companions for one in ledgers for at in one.real_from(0)):
-            await admit(replace(segment, separate=False), self._pieces, foresee, restored=True)
-
-    async def _other_parts(self, orphan: _Orphan) -> list[_Orphan]:
-        """Return the same upload as its other days have it, or are to get it."""
-        own, parts = orphan.segment, dict(self._parts[orphan.segment.upload])
-        for name in (name for name in orphan.other_days if name not in parts):
-            if (at := (ledger := await self._index.ledger(name)).index_of(own.key)) is not None:
-                parts[name] = _Orphan(orphan.record, ledger.receipts[at].segment)
-        return [
-            part
-            for name, part in parts.items()
-            if name not in own.days and not self._index.day(name).off_site
-            if (part.segment.upload, part.segment.stored) == (own.upload, own.stored)
-        ]
+        await admit(segment, self._pieces, offer, restored=True)
 
 
 def _was_published(key: str, value: bytes) -> bool:

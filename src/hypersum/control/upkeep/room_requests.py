@@ -57,7 +57,11 @@ class RoomRequests:
 
     async def foresee(self, call: Foresee) -> Verdict:
         return await self._index.offer(
-            call.offer, listed_taps=self._state.listed_taps, judging=self._judging, dry_run=True
+            call.offer,
+            listed_taps=self._state.listed_taps,
+            judging=self._judging,
+            writers=self._state.writers,
+            dry_run=True,
         )
 
     async def ask(self, file: WantRoom) -> str:

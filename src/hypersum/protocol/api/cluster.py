@@ -88,7 +88,6 @@ class Restore(Change[list[DayStatus]], frozen=True):
     prefer: Literal["catalog", "disks"] | None = None  # If the cluster has been founded twice.
     no_backup: bool = False  # Do without the taps and tokens that only a backup of format 1 has.
     trust_unsigned: bool = False  # Believe blobs of the journal that no control node has signed.
-    separate: bool = False  # Count the captures that it has named, since they might repeat others.
 
     @property
     def subject(self) -> tuple[str, ...]:
