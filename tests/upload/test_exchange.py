@@ -6,7 +6,7 @@ import ssl
 import threading
 import time
 from functools import partial
-from unittest.mock import ANY, DEFAULT, AsyncMock, MagicMock, Mock, patch
+from unittest.mock import ANY, DEFAULT, AsyncMock, Mock, patch
 
 import msgspec
 import pytest
@@ -21,9 +21,8 @@ from hypersum.errors import Denied, DiskFull
 from hypersum.node import steps
 from hypersum.node.transport import KEEPALIVE_S, respond
 from hypersum.plan import records
-from hypersum.protocol.uploads import ENDING_GAP_S, GAP_SHARE, PAD, STEPS_HEADER, EndUpload
-from hypersum.server.links import PASSED_HEADERS
-from hypersum.server.routes import Routes
+from hypersum.protocol.uploads import ENDING_GAP_S, GAP_SHARE, PAD, EndUpload
+from hypersum.server.routes import TOKEN, Routes
 from tests.client.conftest import fakes  # noqa: F401
 from tests.client.fakes import fail
 
@@ -66,7 +65,7 @@ def test_a_node_that_takes_nothing_but_shows_signs_of_life_is_waited_for(put):
     assert put(dawdle, silence_s=2) == b"kept"
 
 
-def reply_with_three_steps(headers):
+def reply_with_three_steps():
     async def serve():
         async def work():
             for _ in range(3):
@@ -76,7 +75,7 @@ def reply_with_three_steps(headers):
         has_told, app = asyncio.Event(), web.Application()
         app.router.add_post("/", partial(respond, work=work))
         async with test_utils.TestClient(test_utils.TestServer(app)) as http:
-            response = await http.post("/", headers=headers)
+            response = await http.post("/")
             padding = await response.content.readany()
             has_told.set()
             return padding + await response.content.read()
@@ -85,26 +84,21 @@ def reply_with_three_steps(headers):
 
 
 def test_the_steps_of_a_nodes_work_reach_its_sender(put):
-    def pass_on(request):
+    def answer(request):
         request.read()
-        headers = {name: request.headers[name] for name in PASSED_HEADERS if name in request.headers}
-        request.reply(reply_with_three_steps(headers))
+        request.reply(reply_with_three_steps())
 
-    assert put(pass_on, on_exchange=(exchanges := []).append) is None
+    assert put(answer, on_exchange=(exchanges := []).append) is None
     assert exchanges[0].steps == 3
 
 
-def test_a_sender_of_an_earlier_release_gets_only_the_padding_that_it_knows():
-    assert reply_with_three_steps({}).lstrip(b"\xc1") == msgspec.msgpack.encode((200, None))
-
-
-@pytest.mark.parametrize(("headers", "gap_s"), [({}, 0), ({STEPS_HEADER: "1"}, ENDING_GAP_S)])
-def test_only_a_sender_that_asks_for_steps_gets_longer_gaps(headers, gap_s):
+@pytest.mark.parametrize(("role", "gap_s"), [("node", 0), ("tap", ENDING_GAP_S)])
+def test_only_a_tap_gets_longer_gaps(role, gap_s):
     routes = Mock(_guard=Mock(body=AsyncMock(return_value=records.encode(EndUpload(b"", "file", (), ())))))
     with patch.multiple(
         "hypersum.server.routes", respond=DEFAULT, replace=DEFAULT, grant_of=DEFAULT
     ) as mocks:
-        asyncio.run(Routes._peer_call(routes, EndUpload, Mock(), MagicMock(headers=headers)))
+        asyncio.run(Routes._peer_call(routes, EndUpload, Mock(), {TOKEN: Mock(role=role)}))
     mocks["respond"].assert_awaited_once_with(ANY, ANY, gap_s)
 
 

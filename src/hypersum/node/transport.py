@@ -29,7 +29,7 @@ from hypersum.node.pool import Pool
 from hypersum.plan import records
 from hypersum.protocol.api import DISK_HEADER, Call
 from hypersum.protocol.messages import PROTOCOL
-from hypersum.protocol.uploads import GAP_SHARE, PAD, STEPS_HEADER, unwrap
+from hypersum.protocol.uploads import GAP_SHARE, unwrap
 
 T = TypeVar("T")
 R = TypeVar("R", bound=web.StreamResponse)
@@ -270,8 +270,7 @@ async def respond(
     request: web.Request, work: Callable[[], Awaitable[object]], longest_gap_s: float = 0
 ) -> web.StreamResponse:
     """Answer a peer. The status is in the body, since an error may come after the headers."""
-    with steps.counted() as with_steps:
-        pad = with_steps if STEPS_HEADER in request.headers else PAD
+    with steps.counted() as pad:
         return await keep_alive(
             request, outcome(work), pad=pad, content_type="application/msgpack", longest_gap_s=longest_gap_s
         )

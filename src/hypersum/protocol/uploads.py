@@ -25,10 +25,8 @@ MAX_PLACED = 16  # Stripes in one call.
 LEASE_S, RESUMABLE_LEASE_S = 30.0, 120.0
 PAD = b"\xc1"  # The one byte that starts no MessagePack value. A node sends it while it works on a reply.
 STEP = b"\xc0"  # In its place, one for each step that the work has got further. No reply starts with it.
-# The padding of `EndUpload` may have gaps of this share of the wait so far, and of up to so long.
+# The padding of a tap's `EndUpload` may have gaps of this share of the wait so far, and of up to so long.
 GAP_SHARE, ENDING_GAP_S = 0.2, 4.0
-# Only a request with this header gets steps and such gaps. The senders of earlier releases bear neither.
-STEPS_HEADER = "Hypersum-Steps"
 
 Index = Annotated[int, Meta(ge=0, lt=2**20)]
 ShardSize = Annotated[int, Meta(ge=1, le=MAX_SHARD_BYTES)]

@@ -24,7 +24,6 @@ from hypersum.errors import HypersumError, Unavailable
 from hypersum.node.follower import Follower
 from hypersum.node.transport import PROTOCOL_HEADER, Peers
 from hypersum.protocol import api, messages
-from hypersum.protocol.uploads import STEPS_HEADER
 from hypersum.protocol.view import View
 from hypersum.protocol.witness import NO_COMMIT, Proof, Witness
 from hypersum.server.node import BACKLOG, ROUTINE_S, Node
@@ -38,7 +37,7 @@ _forking = multiprocessing.get_context("fork")
 FOLLOW_S = 0.7  # How long an echo waits for the children's reports. A late child's last one stands.
 STALL_S = 2.5  # A child that leaves a heartbeat unanswered for longer is passed over.
 POLL_S = 0.02
-PASSED_HEADERS = "Authorization", PROTOCOL_HEADER, api.DISK_HEADER, STEPS_HEADER
+PASSED_HEADERS = "Authorization", PROTOCOL_HEADER, api.DISK_HEADER
 
 
 class Remember(api.Call[None], frozen=True):

@@ -144,8 +144,8 @@ class Routes:
             seals = self._node.ingest.seals  # A resumed upload's ticket may be from an earlier token.
             ticket = replace(seals.open(call.ticket, Ticket), grant=grant_of(request))
             call = replace(call, ticket=seals.seal(ticket))
-        if kind is uploads.EndUpload and uploads.STEPS_HEADER in request.headers:
-            gap_s = uploads.ENDING_GAP_S
+            if kind is uploads.EndUpload:  # Only a tap waits out such gaps. A node would suspect this one.
+                gap_s = uploads.ENDING_GAP_S
         return await respond(request, partial(handler, call), gap_s)
 
     async def _put_blob(self, request: web.Request) -> web.StreamResponse:

@@ -20,7 +20,7 @@ from hypersum.client.net.transport import Transport, Unreachable, check, network
 from hypersum.client.upload.turns import Turn
 from hypersum.protocol.api import DISK_HEADER
 from hypersum.protocol.stripes import Bytes
-from hypersum.protocol.uploads import ENDING_GAP_S, GAP_SHARE, PAD, STEP, STEPS_HEADER, EndUpload, unwrap
+from hypersum.protocol.uploads import ENDING_GAP_S, GAP_SHARE, PAD, STEP, EndUpload, unwrap
 
 LISTEN_S = 0.25
 
@@ -50,7 +50,6 @@ class Exchange:
             if self._cancelled:
                 raise Unreachable(f"{self._address}: no longer wanted")
             headers = {**self._transport.headers, "Content-Length": str(size), DISK_HEADER: self._disk}
-            headers[STEPS_HEADER] = "1"
             with network_errors(self._address):
                 connection.request(method, path, headers=headers)
                 # TLS writes 16 KiB at a time, and each packet costs both ends as much as a full one.
