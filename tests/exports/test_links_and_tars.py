@@ -9,6 +9,8 @@ from tests.analysis.silences import silent_links  # noqa: F401
 from tests.analysis.stores import publish
 from tests.support.analysis.commands import run
 
+pytest.importorskip("graphblas")
+
 DAY = "2026-03-02"
 pytestmark = pytest.mark.usefixtures("silent_links")
 

@@ -14,6 +14,8 @@ from tests.exports.samples import view_of
 from tests.support.exports.old_grb import write_grb_of_0_4_0
 from tests.support.exports.sample_day import HOURS, IPV4
 
+pytest.importorskip("graphblas")
+
 
 def total(path):
     """None if it is refused."""

@@ -40,7 +40,7 @@ class _Worker:
         ours, theirs = socket.socketpair()
         with theirs:
             command = [sys.executable, "-P", "-m", __name__, str(root)]
-            # In a session of its own, so that Ctrl-C reaches only the parent. It ends when its socket does.
+            # In a group of its own, so that Ctrl-C reaches only the parent. It ends when its socket does.
             # `subprocess` would wait on a pipe, which a child that is forked meanwhile keeps open.
             self.pid = os.posix_spawn(
                 sys.executable,
@@ -50,7 +50,7 @@ class _Worker:
                     (os.POSIX_SPAWN_DUP2, theirs.fileno(), 0),
                     (os.POSIX_SPAWN_OPEN, 1, os.devnull, os.O_WRONLY, 0),
                 ],
-                setsid=True,
+                setpgroup=0,  # conda-forge's Python lacks `setsid` here.
             )
         self._connection = Connection(ours.detach())
         weakref.finalize(self, _stop, self.pid, os.getpid())
