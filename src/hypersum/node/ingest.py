@@ -53,6 +53,7 @@ from hypersum.store.blob_names import epoch_of
 from hypersum.store.waiting import wait_at_most
 from hypersum.work.intake import admit
 from hypersum.work.pieces import Pieces, first_carry
+from hypersum.work.site import shielded
 
 log = logging.getLogger(__name__)
 
@@ -166,7 +167,7 @@ class Ingest:
         # It outlasts the request, so that a sender whose link drops now and then can ask again.
         if (stored, parent) not in self._counts:
             self._counts[stored, parent] = asyncio.ensure_future(count_in_turn())
-        return await asyncio.shield(self._counts[stored, parent])
+        return await shielded(self._counts[stored, parent])
 
     async def _offer(self, offer: Offer, ticket: Ticket, holders: Holders) -> Verdict:
         while True:
@@ -320,7 +321,7 @@ class _Relay:
                 task.cancel()
             if spreading.progress.ticket and not spreading.ack:
                 with suppress(HypersumError):
-                    await asyncio.shield(self._ingest.drop(uploads.DropUpload(spreading.progress.ticket)))
+                    await shielded(self._ingest.drop(uploads.DropUpload(spreading.progress.ticket)))
 
     def _report(self, job: Job, task: asyncio.Task[Any]) -> None:
         try:

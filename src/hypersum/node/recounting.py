@@ -47,6 +47,7 @@ from hypersum.protocol.piece_sources import source_of
 from hypersum.store.blob_names import PARTIAL, owner_of
 from hypersum.store.pacing import paced
 from hypersum.work.pieces import Uncounted, first_carry
+from hypersum.work.site import shielded
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -138,7 +139,7 @@ class NodePieces:
         if (blob := _remade_name(call.source)) not in self._remaking:
             self._remaking[blob] = asyncio.ensure_future(self._remake(call.source, blob))
             self._remaking[blob].add_done_callback(partial(self._on_remade, blob))
-        return await asyncio.shield(self._remaking[blob])
+        return await shielded(self._remaking[blob])
 
     def _on_remade(self, blob: str, task: asyncio.Future[bytes]) -> None:
         """Remember a failure, or the several tries for each carry would multiply from piece to piece."""

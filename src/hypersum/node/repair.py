@@ -21,6 +21,7 @@ from hypersum.plan.stored import Stripe
 from hypersum.protocol.repairs import ListSections, Remove, Repair, Stock, Survey, Want
 from hypersum.store.blob_names import section_of
 from hypersum.store.room import Purpose
+from hypersum.work.site import shielded
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -96,7 +97,7 @@ class Repairer:
                     raise Unavailable(f"node {self._follower.me.id} has had a later survey")
                 await asyncio.to_thread(self._blobs.delete_all, call.blobs)
 
-        await asyncio.shield(locked())  # The thread would outlive a caller that gave up, and the lock.
+        await shielded(locked())  # The thread would outlive a caller that gave up, and the lock.
 
     async def on_repair(self, call: Repair) -> None:
         for want in call.wants:
@@ -184,7 +185,7 @@ class Repairer:
         """A blob that couldn't be read counts again once it can be, since it may be the last copy."""
         while True:
             await asyncio.sleep(self._storage.settings.audit_every_s)
-            for blob in list(self._blobs.condemned):
+            for blob in sorted(self._blobs.condemned):
                 with suppress(Corrupt, NotFound, OSError):
                     await self._verify(blob)
                 await asyncio.sleep(SEEK_BYTES / self._storage.settings.repair_bytes_per_s)

@@ -32,7 +32,7 @@ from hypersum.protocol import api
 from hypersum.protocol.stripes import Bytes, Sketch
 from hypersum.protocol.uploads import COMPACTION, CountPiece, PieceCount, Protect, PutShard
 from hypersum.work.pieces import first_carry
-from hypersum.work.site import all_of
+from hypersum.work.site import all_of, shielded
 
 log = logging.getLogger(__name__)
 
@@ -173,7 +173,7 @@ class Shards:
             times.append(time.time())
             work = [walk(cast(BinaryIO, piece), carry)]
             if call.index and carry:
-                work.append(asyncio.shield(self.carries.keep(upload, call.index, carry)))
+                work.append(shielded(self.carries.keep(upload, call.index, carry)))
             counted, *ref = await all_of(work)
             return carry, Piece(0, kept.size, *counted, *ref)
 

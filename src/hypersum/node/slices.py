@@ -10,6 +10,7 @@ from hypersum.node.storage import SLOW_READ_S, Storage
 from hypersum.node.transport import first_answer
 from hypersum.plan.stored import Ref
 from hypersum.protocol.messages import Read, ReadAll
+from hypersum.work.site import shielded
 
 READS_EACH = 2  # At once from one node. Each more needs a handshake, which costs more than a slice.
 Holders = tuple[str, ...]
@@ -26,7 +27,7 @@ class Slices:
         read = Read(ref, (lo, hi))
         if batch := self._open.get(ref.holders):
             batch[0].append(read)
-            found = await asyncio.shield(batch[1])
+            found = await shielded(batch[1])
         else:
             found = await self._ask_for_all(read)
         if read in found:

@@ -25,6 +25,7 @@ from hypersum.protocol.messages import Foresee, WantNoRoom, WantRoom
 from hypersum.protocol.stripes import Bytes
 from hypersum.work.intake import admit
 from hypersum.work.pieces import Pieces, first_carry
+from hypersum.work.site import shielded
 
 T = TypeVar("T")
 Rounds = Iterator[Iterator[Bytes]]  # Taking the next round, or the next bytes of one, may block.
@@ -144,7 +145,7 @@ class Trial:
                 self._turn.release()
 
         await self._turn.acquire()
-        return await asyncio.shield(in_turn())  # A reading that is given up has its round until it ends.
+        return await shielded(in_turn())  # A reading that is given up has its round until it ends.
 
     async def read(self, segment: Segment, reader: Callable[[BinaryIO], T]) -> T:
         if segment.upload != TRIAL:

@@ -41,7 +41,7 @@ from hypersum.store.originals import count_again, identities_of, open_original, 
 from hypersum.tap.disk.writers import Overwritten, State
 from hypersum.work.adding import perform
 from hypersum.work.pieces import Packer, Recount
-from hypersum.work.site import all_of
+from hypersum.work.site import all_of, shielded
 
 T = TypeVar("T")
 HERE = "folder"  # The one holder of a folder's blobs.
@@ -169,7 +169,7 @@ class Crew(_WorkerSite):
             # No job is cancelled: Python 3.11's pool would fail on it if a worker died, and answer no other.
             done = asyncio.wrap_future(self._pool.submit(job))
             done.add_done_callback(lambda _: done.cancelled() or done.exception())  # Nobody may await it.
-            return await asyncio.shield(done)
+            return await shielded(done)
         except BrokenExecutor:
             raise HypersumError(
                 f"{self.blobs.root}: a worker process was killed, perhaps for lack of memory: "

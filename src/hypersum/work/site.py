@@ -34,3 +34,24 @@ async def all_of(awaitables: Iterable[Awaitable[T]]) -> list[T]:
             task.cancel()
         # A failed one would keep its error in a cycle, and with it all that the callers' frames hold.
         task = tasks = None  # type: ignore[assignment]
+
+
+def shielded(work: Awaitable[T]) -> asyncio.Future[T]:
+    """Return a future for the work's outcome, which can be cancelled without cancelling the work.
+
+    A failure that nobody waits for any more is dropped. From Python 3.14, `asyncio.shield` logs it as a bug.
+    """
+
+    def pass_on(_: object) -> None:
+        if own.cancelled():
+            outcome.cancel()
+        elif (error := own.exception()) and not outcome.done():
+            outcome.set_exception(error)
+        elif not outcome.done():
+            outcome.set_result(own.result())
+
+    if (own := asyncio.ensure_future(work)).done():
+        return own
+    outcome: asyncio.Future[T] = own.get_loop().create_future()
+    own.add_done_callback(pass_on)
+    return outcome

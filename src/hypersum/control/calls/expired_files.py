@@ -14,6 +14,7 @@ from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Segment
 from hypersum.store.index import DayIndex
+from hypersum.work.site import shielded
 
 
 def _has_let_go(day: Day, ledger: Ledger, segment: Segment) -> bool:
@@ -36,7 +37,7 @@ class ExpiredFiles:
                 continue
             if name not in self._looks:
                 self._looks[name] = asyncio.ensure_future(self._look(day))
-            if not (why := await asyncio.shield(self._looks[name])):
+            if not (why := await shielded(self._looks[name])):
                 continue
             if not ((loss := self._redundancy.loss(name)) and loss.snapshot):
                 raise Busy(why)

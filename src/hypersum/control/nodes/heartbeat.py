@@ -28,6 +28,7 @@ from hypersum.protocol.placement import Layout
 from hypersum.protocol.view import Grant
 from hypersum.store.journal import Journal
 from hypersum.store.waiting import wait_at_most, wait_awake
+from hypersum.work.site import shielded
 
 log = logging.getLogger(__name__)
 
@@ -248,7 +249,7 @@ class Heartbeats:
             asking = asyncio.create_task(follower.peers.call(address, call))
             asking.add_done_callback(partial(self._on_relayed, relay))
             try:
-                told = await asyncio.shield(asking)
+                told = await shielded(asking)
             except asyncio.CancelledError:  # It may only be busy, so its answer is still worth having.
                 self._overdue.add(asking)
                 asking.add_done_callback(self._on_overdue)

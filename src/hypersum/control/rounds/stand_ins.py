@@ -13,6 +13,7 @@ from hypersum.plan.stored import LeafEntry, Piece, Ref
 from hypersum.work.gathering import Gathered, checked
 from hypersum.work.pieces import Pieces, Uncounted
 from hypersum.work.round import Round
+from hypersum.work.site import shielded
 
 log = logging.getLogger(__name__)
 Made = dict[Ref, Ref]
@@ -41,7 +42,7 @@ class StandIns:
     async def find(self, leaves: Sequence[Ref]) -> list[Ref | None]:
         """Return a stand-in for each, or None. Every band asks for the same ones, and each is made once."""
         self.start(leaves)
-        return [(await asyncio.shield(self._making[leaf])).get(leaf) for leaf in leaves]
+        return [(await shielded(self._making[leaf])).get(leaf) for leaf in leaves]
 
     def close(self) -> None:
         for task in self._making.values():
