@@ -3,6 +3,7 @@
 import json
 import shutil
 from collections import Counter
+from importlib.util import find_spec
 from pathlib import Path
 
 import pyarrow.parquet
@@ -19,6 +20,8 @@ from tests.releases import stores
 from tests.releases.archives import unpack
 from tests.support.measures.questions import HOST, PACKETS, ask, rows_of
 
+GRB = pytest.param("grb", marks=pytest.mark.skipif(not find_spec("graphblas"), reason="no graphblas"))
+
 
 @pytest.fixture(scope="module")
 def store(tmp_path_factory):
@@ -28,7 +31,7 @@ def store(tmp_path_factory):
 
 
 @pytest.mark.parametrize("options", [[], ["--src", "0.0.0.0/0"], ["--rollup", "24,48"]])
-@pytest.mark.parametrize("kind", ["mtx", "grb", "d4m"])
+@pytest.mark.parametrize("kind", ["mtx", GRB, "d4m"])
 def test_a_matrix_of_bytes_is_read_back_as_one(store, tmp_path, kind, options):
     run("export", DAY, "--bytes", *options, "--out", out := tmp_path / f"a.{kind}", "--store", store)
     total = sum(packet.wire for packet, _ in PACKETS if "--src" not in options or "." in packet.pair[0])
@@ -37,7 +40,7 @@ def test_a_matrix_of_bytes_is_read_back_as_one(store, tmp_path, kind, options):
 
 
 @pytest.mark.parametrize("unit", ["packets", "bytes"])
-@pytest.mark.parametrize("kind", ["csv", "parquet", "mtx", "grb", "d4m"])
+@pytest.mark.parametrize("kind", ["csv", "parquet", "mtx", GRB, "d4m"])
 def test_every_export_names_its_service_and_reads_back_in_its_unit(store, tmp_path, kind, unit):
     options = ["--service", "tcp/445", *["--bytes"] * (unit == "bytes")]
     run("export", DAY, *options, "--out", out := tmp_path / f"a.{kind}", "--store", store)
