@@ -94,22 +94,16 @@ def test_plans_are_made_without_clocks_disks_or_sockets():
     assert not {name[0] for path in ROOT.glob("plan/*.py") for name in imports(path)} & IO_MODULES
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        "state/machine",
-        "state/tables",
-        "state/liveness",
-        "state/slowness",
-        "state/events",
-        "state/clock",
-        "state/slot_plans",
-        "upkeep/expiry",
-    ],
-)
-def test_the_coordinator_decides_without_clocks_disks_or_sockets(name):
-    used = {name[0] for name in imports(ROOT / "control" / f"{name}.py")}
-    assert not used & IO_MODULES - {"random"}  # Its seeds come in events.
+def test_the_coordinator_decides_without_clocks_disks_or_sockets():
+    """That holds for all of control/state/, apart from the files that run it, and for expiry."""
+    drivers = {"call_outcomes", "leases", "offer_gate", "term"}
+    paths = [path for path in ROOT.glob("control/state/*.py") if path.stem not in drivers]
+    assert not [
+        f"{path.name} imports {name[0]}"
+        for path in [*paths, ROOT / "control/upkeep/expiry.py"]
+        for name in imports(path)
+        if name[0] in IO_MODULES - {"random"}  # Its seeds come in events.
+    ]
 
 
 def test_only_the_term_changes_the_coordinators_state():
