@@ -4,9 +4,8 @@ BIN := .venv/bin
 SYNC := $(BIN)/uv sync --quiet --frozen --inexact --compile-bytecode --python $(BIN)/python
 # Many tests start a cluster, so a worker has two cores to itself where there are that many.
 JOBS ?= $(shell cores=$$(nproc); echo $$((cores <= 4 ? 2 : cores >= 32 ? 16 : cores / 2)))
-# A simulation follows from its seed only if sets of strings have the same order in every run.
-# So one source always gets one order, and each change of it tries another.
-PYTHONHASHSEED ?= $(firstword $(shell find src -name '*.py' | LC_ALL=C sort | xargs cat | cksum))
+# No test should depend on the order of a set. If one does, it at least fails the same way each time.
+PYTHONHASHSEED ?= 0
 PYTEST := PYTHONHASHSEED=$(PYTHONHASHSEED) $(BIN)/pytest -n $(JOBS) --dist worksteal -ra $(TESTS)
 # SCRATCH is a folder for the files of the tests that aren't marked slow.
 IN_SCRATCH := $(if $(SCRATCH),PYTEST_DEBUG_TEMPROOT=$(SCRATCH) PYTEST_ADDOPTS="-o tmp_path_retention_policy=failed")

@@ -22,7 +22,9 @@ swapped. Fourteen planted bugs (`--plant`) are each caught.
 
 ## What exact replay took
 
-- Tasks hash by their number, since `asyncio.wait` and task groups iterate over sets. Sets of strings need a fixed `PYTHONHASHSEED`, so each test case is a process.
+- Tasks hash by their number, since `asyncio.wait` and task groups iterate over sets. Sets of strings first needed a fixed `PYTHONHASHSEED`, and `make` took a checksum of the source for it, so even a comment changed every schedule.
+  An import hook then listed about 90 places where three seeds of each tier iterate over such a set. Fifteen in the product could steer a call, a wait or a write, and now sort. A test compares each tier's trace under two hash seeds.
+  Encoding every record in a fixed order was rejected, since msgspec would then sort dictionaries too. So the trace ignores the order of the bytes of one record, the watermark, which holds a set. Paths that those seeds don't reach may still depend on the order, so `make` keeps a constant hash seed.
 - A killed process is paused for ever. Cancelling it would run `finally` blocks that a crash doesn't, and so would the garbage collector, which is off during a schedule.
 - A schedule has limits in virtual time and in memory. An early one that never ended grew to about 40 GB.
 

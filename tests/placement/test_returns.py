@@ -1,6 +1,6 @@
 """The copies that are made during an absence cost no capture, and go once every node is back.
 
-For more, and so that a failure repeats: PYTHONHASHSEED=0 RETURN_SEEDS=0-200 pytest -n 4 <this file>.
+For more: RETURN_SEEDS=0-200 pytest -n 4 <this file>.
 """
 
 import asyncio

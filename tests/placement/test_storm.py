@@ -1,6 +1,6 @@
 """Years of an operator's troubles, drawn at random.
 
-For more, and so that a failure repeats: PYTHONHASHSEED=0 STORM_SEEDS=0-200 pytest -n 4 <this file>.
+For more: STORM_SEEDS=0-200 pytest -n 4 <this file>.
 """
 
 import asyncio

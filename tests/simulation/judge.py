@@ -101,7 +101,9 @@ class Judge:
         return list(layout.each_receipt(day, lists, {key: self._stored.get(key) for key in keys}))
 
     def _committed(self, puts):
-        self.trace.update(repr((now_s(), puts)).encode())
+        # The watermark holds a set, whose order is in its bytes and means nothing.
+        traced = {key: sorted(value) if key == "state/watermark" else value for key, value in puts.items()}
+        self.trace.update(repr((now_s(), traced)).encode())
         changed = {name: self.day(name) for name in self.days if _has_key(puts, layout.resent_prefix(name))}
         shelves = {k.decode(): self._stored.get(k.decode()) for k, _ in self._stored.under(layout.SHELVES)}
         for name, day in (changed := changed | layout.days(puts | shelves)).items():
@@ -240,7 +242,9 @@ class Judge:
 
     def at_risk(self):
         """Return what the disks, as they are now, would lose with two machines or a zone."""
-        things = [Thing((b,)) for day in self.days.values() if day.newest for b in self.blobs_of(day.newest)]
+        things = [
+            Thing((b,)) for day in self.days.values() if day.newest for b in sorted(self.blobs_of(day.newest))
+        ]
         things += (
             t for name in self.days for r in self.kept(name) if r.hours for t in Thing.of_capture(r.stored)
         )

@@ -1,7 +1,7 @@
 """An event loop on virtual time, shared by simulated processes that can be paused or killed.
 
 Inside `simulate`, clocks, random numbers and threads all follow from the seed. So does the order of
-sets of tasks and futures. That of sets of strings also needs a fixed PYTHONHASHSEED.
+sets of tasks and futures. The product sorts sets of strings wherever their order matters.
 """
 
 import asyncio
@@ -13,6 +13,7 @@ import sys
 from concurrent.futures import Executor, Future
 from contextlib import ExitStack
 from unittest.mock import patch
+from zlib import crc32
 
 from hypersum.node import counting, transport
 from hypersum.periods import start_s
@@ -172,7 +173,9 @@ def simulate(main, seed, loop=None):
         stack.enter_context(patch("asyncio.run_coroutine_threadsafe", _wait_in_thread))
         # A simulated thread is the loop itself, so it may neither wait for that nor change its priority.
         stack.enter_context(patch.object(counting, "PASS_S", 0))
-        stack.enter_context(patch.object(transport.Line, "__hash__", lambda line: hash(line.address)))
+        stack.enter_context(
+            patch.object(transport.Line, "__hash__", lambda line: crc32(line.address.encode()))
+        )
         stack.enter_context(patch.object(Process, "__init__", remembered))
         stack.callback(random.setstate, random.getstate())
         ending.callback(_end, loop, processes)

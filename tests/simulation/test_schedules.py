@@ -1,6 +1,7 @@
-"""P1 to P5 under seeded faults. Each case is a process of its own, which fixes the order of its sets."""
+"""P1 to P5 under seeded faults. Each case is a process of its own."""
 
 import json
+import os
 import re
 import subprocess
 import sys
@@ -11,9 +12,16 @@ import pytest
 ROUNDS, NODES = 250, 20  # Seeds in a case.
 
 
-def run(*arguments):
+def run(*arguments, **variables):
     command = [sys.executable, "-m", "tests.simulation", *map(str, arguments)]
-    done = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True, check=False)
+    done = subprocess.run(
+        command,
+        cwd=Path(__file__).parents[2],
+        env=os.environ | variables,
+        capture_output=True,
+        text=True,
+        check=False,
+    )
     assert done.stdout.endswith("}\n"), done.stdout + done.stderr
     *broken, summary = done.stdout.splitlines()
     return "\n".join(broken), json.loads(summary)
@@ -71,6 +79,13 @@ def test_a_seed_replays_exactly_whatever_ran_before_it(tier, seed):
     """The trace is a digest of every write and commit, with its time."""
     before, alone, after_others = (run(tier, *seeds)[1] for seeds in ([seed - 1], [seed], [0, seed + 1]))
     assert before["last trace"] != alone["last trace"] == after_others["last trace"]
+
+
+@pytest.mark.parametrize(
+    "tier", ["rounds", "nodes", "sets", "live", "steps", "losses", "restores", "drains", "drafts"]
+)
+def test_a_seed_gives_one_history_whatever_the_order_of_sets(tier):
+    assert run(tier, 1, PYTHONHASHSEED="1") == run(tier, 1, PYTHONHASHSEED="2")
 
 
 @pytest.mark.parametrize(

@@ -47,7 +47,7 @@ class Holders:
         Its others are then on machines that are away, so it would lose by being replaced.
         """
         layout, places = self._follower.layout, defaultdict[str, list[Member]](list)
-        for node in self._shards.keys() & layout.members.keys():
+        for node in sorted(self._shards.keys() & layout.members.keys()):
             for kept in (kept for kept in self._shards[node] if not kept.sketch):
                 places[kept.blob].append(layout.members[node])
         reached = {

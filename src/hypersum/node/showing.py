@@ -47,7 +47,7 @@ async def require_copies(
         names = tuple(blob for blob, ref in wanted.items() if member.id in nodes[ref.holders])
         with suppress(HypersumError):
             sizes = await follower.peers.call(member.endpoint, Inventory(day, names))
-            for blob in wanted.keys() & sizes.keys():
+            for blob in sorted(wanted.keys() & sizes.keys()):
                 if sizes[blob] >= wanted[blob].offset + wanted[blob].size + TRAILER_BYTES:
                     seen[blob].append(member)
                     if copies == 1 or (len(seen[blob]) >= copies and is_enough(seen[blob])):
@@ -97,7 +97,7 @@ def copies_of(stripes: Iterable[Stripe], layout: Layout) -> Iterator[tuple[str, 
 async def on_inventory(blobs: Blobs, call: Inventory) -> dict[str, int]:
     def look() -> dict[str, int]:
         sizes = blobs.inventory(call.folder) if call.only is None else {}
-        for name in set(call.only or ()) - blobs.condemned:
+        for name in sorted(set(call.only or ()) - blobs.condemned):
             with suppress(NotFound, OSError), blobs.open(name) as payload:
                 sizes[name] = payload.size + TRAILER_BYTES
         return sizes

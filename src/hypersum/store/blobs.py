@@ -493,7 +493,7 @@ class Blobs:
         else:
             folders = sorted({section.partition("/")[0] for section in sections})
         for folder in filter(FOLDER.fullmatch, folders):
-            found = {name: 0 for name in list(self.condemned) if folder_of(name) == folder}
+            found = {name: 0 for name in sorted(self.condemned) if folder_of(name) == folder}
             found |= self._readable_in(folder)
             whole = sections is None or folder != CAPTURES
             sizes.update({b: size for b, size in found.items() if whole or section_of(b) in (sections or ())})

@@ -99,7 +99,7 @@ class Journal:
         if authority not in ("", pending.authority):
             pending = _Pending()
         found: dict[str, bytes] = {}
-        for prefix in {key[: key.rfind("/") + 1] or key for key in pending.keys}:
+        for prefix in sorted({key[: key.rfind("/") + 1] or key for key in pending.keys}):
             found |= await commits.catalog.read(prefix)
         unwritten = Changes({key: found[key] for key in pending.keys if key in found}, pending.deletes)
         journal = commits.observer = cls(commits, lineage, pending.after, unwritten)

@@ -378,7 +378,7 @@ class Spreading:
             progress.leave(zone, sure=True)
         for node in lease.down:  # What it has finished stands for now, since it may soon be back.
             self._failures[node] = max(2, self._failures[node])
-        for node in call.doubted | lease.down:
+        for node in sorted(call.doubted | lease.down):
             if self._failures[node] > 1:
                 self._move_from(node)
                 self._move_from(node, crowded=True)

@@ -96,7 +96,7 @@ class Auditor:
         state, self._ticket = self._state, os.urandom(8).hex()
         wanted = None if sections is None else tuple(sections)
         call = Survey(self._term.commits.head.term_id, self._ticket, wanted, to_read or {})
-        stocks = await ask_holders(self._term.follower, dict.fromkeys(set(nodes) - state.down, call))
+        stocks = await ask_holders(self._term.follower, dict.fromkeys(sorted(set(nodes) - state.down), call))
         self._serials = {node: stock.serial for node, stock in stocks.items()}
         return stocks
 

@@ -67,7 +67,7 @@ class Packed:
         self._data, self._starts = b"".join(runs), array("I", accumulate(map(len, runs), initial=0))
 
     def stripes(self, folder: str, groups: Collection[str] | None) -> Iterator[Stripe]:
-        for group in self._groups if groups is None else groups:
+        for group in self._groups if groups is None else sorted(groups):
             at = bisect_left(self._groups, group)
             if at < len(self._groups) and self._groups[at] == group:
                 for name, slots, size in _decode_rows(self._data[self._starts[at] : self._starts[at + 1]]):
@@ -127,7 +127,7 @@ class Holdings:
         section = capture_section(epoch_of(owner))
         uploads = self._uploads[section].setdefault(owner, [])
         if not (upload := next((one for one in uploads if one.stripes_hash == stripes_hash), None)):
-            groups = tuple({sys.intern(group_of(stripe.holders)) for stripe in stripes})
+            groups = tuple(sorted({sys.intern(group_of(stripe.holders)) for stripe in stripes}))
             uploads.append(
                 upload := _Upload(stripes_hash, msgspec.msgpack.encode((stripes, receipt, origin)), groups)
             )

@@ -72,7 +72,7 @@ class Restored(Exception):
                 commits.stage_encoded({key: self.entries[key]})
         stale = [
             key
-            for key in old.keys() - self.entries.keys()
+            for key in sorted(old.keys() - self.entries.keys())
             if key != HEAD and not key.startswith(UNJOURNALLED)
         ]
         # Each is taken for a prefix, and so may be that of a key which stays.

@@ -87,7 +87,7 @@ class Term:
         """Return the ids of the rounds and uploads under way, as of the last heartbeat."""
         live = (report for node, report in self.state.reports.items() if node not in self.state.down)
         return [
-            *self._running,
+            *sorted(self._running),
             *self.leases.open_ids(),
             *(upload.id for report in live for upload in report.uploads),
         ]

@@ -79,7 +79,7 @@ class Balancer:
         }
 
     async def _sizes(self, layout: Layout, groups: Collection[str]) -> dict[str, Counter[str]]:
-        sizes, known = {group: Counter[str]() for group in groups}, dict[tuple[object, ...], Homes]()
+        sizes, known = {group: Counter[str]() for group in sorted(groups)}, dict[tuple[object, ...], Homes]()
 
         async def add(holdings: list[Holding]) -> None:
             async for kept in paced(holdings):

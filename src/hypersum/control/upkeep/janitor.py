@@ -290,7 +290,7 @@ class Janitor:
             # Refused uploads and deleted days leave sections that the catalog doesn't know.
             call = ListSections.without(self._reader.settled)
             lists = await ask_each(self._term.follower, dict.fromkeys(state.members, call))
-            self._rotation.extend({*self._holdings.sections(), *(s for some in lists.values() for s in some)})
+            self._rotation.extend(sorted(set(self._holdings.sections()).union(*lists.values())))
             if not self.redundancy.has_begun:  # So that what is unexplained is reported at once.
                 self.redundancy.sections_to_audit.update(self._rotation)
         turn = [self._rotation.pop() for _ in range(min(self._batch_sections, len(self._rotation)))]
@@ -335,7 +335,7 @@ class Janitor:
         if nodes := sorted(redundancy.nodes_to_audit)[:BATCH_NODES]:
             await self._auditor.find_strays(nodes)
             redundancy.nodes_to_audit.difference_update(nodes)
-        batches = [*self._group_batches([*redundancy.groups_to_audit])]
+        batches = [*self._group_batches(sorted(redundancy.groups_to_audit))]
         batches += self._group_batches([group for group in due if group not in redundancy.groups_to_audit])
         for batch in batches[:BATCHES_A_PASS]:
             await self._give_way()
