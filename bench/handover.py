@@ -12,11 +12,11 @@ import time
 from contextlib import nullcontext
 from pathlib import Path
 
-from experiments import made_up_blocks
 from hypersum.capture.loaded import LoadedPiece
 from hypersum.capture.pieces import count_piece
 from hypersum.capture.streams import StoredPiece
 from hypersum.matrix.cells import reuse_memory
+from tests.support.capture import made_up_blocks
 
 OPTIONS = {"on_leaf": id, "sample_stride": 4096}
 

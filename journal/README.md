@@ -171,5 +171,6 @@ The testers, reviewers and developers that it names were language models.
 | [large-site](large-site.md) | 20 billion cells on 256 cores, with 300 live taps and 30 months of days |
 | [many-leaves](many-leaves.md) | A round of many small leaves is a long one, and senders keep their places in the queue for leases |
 | [thousand-machines](thousand-machines.md) | What separate machines showed of the close, the backlog, faults and questions |
+| [unreadable-paths](unreadable-paths.md) | Our own questions about paths raise when they can't tell, and CI runs the quick tests on the newest Python, where they found two more faults |
 | [empty-disks](empty-disks.md) | An empty folder replaces a known disk only on the operator's word, which lies on that disk and holds once. It also has why `health` was briefly ok after a replacement |
 | [readers-and-uploads](readers-and-uploads.md) | Readers ask for less, get pages and share half of the coordinator's time, so 30 of them delay an upload by 0.2 s and not 42 |

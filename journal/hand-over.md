@@ -1,6 +1,6 @@
 # Handing a decoder over from piece to piece
 
-Decompression has since [left the chain](recipes.md), and the made-up blocks below are kept in `experiments/made_up_blocks`.
+Decompression has since [left the chain](recipes.md), and the made-up blocks below are kept in `tests/support/capture/made_up_blocks`.
 
 A tap cuts its file at any bytes and parses nothing. Each piece is decoded on another machine, which needs the state that the
 decoder before it ended in. Hand-overs are serial, so their time and their bytes are both part of a close.

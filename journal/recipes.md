@@ -71,7 +71,7 @@ So a frame that lies wholly in the last piece goes to the library if its first b
 
 ## What was wrong at first
 
-`tests/capture/fuzz_decoders.py` compares our decoders with libzstd, zlib and ISA-L, block by block and file by file. `experiments.made_up_blocks` compares them with the hand-over of 0.6.0.
+`tests/capture/fuzz_decoders.py` compares our decoders with libzstd, zlib and ISA-L, block by block and file by file. `tests.support.capture.made_up_blocks` compares them with the hand-over of 0.6.0.
 
 - Nine of 12,000 files, all spoiled, had passed in 0.6.0's pieces though one pass refuses them, since those pieces' decoders had a larger window. Such a capture could not have been rebuilt. The library now gets a window of 32 MiB for a stored piece.
 - When the library read a last piece again, the earlier pieces' content was skipped too, and bytes were lost. It took a few hundred files to show, so the short test missed it. It now has a test of its own.

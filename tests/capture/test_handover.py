@@ -17,13 +17,13 @@ from hypothesis import strategies as st
 from isal import isal_zlib
 from xxhash import xxh64_intdigest
 
-from experiments.made_up_blocks import blocks as made_up
 from hypersum.capture import compression, handover_gzip
 from hypersum.capture.compression import Content, NoHandOver
 from hypersum.capture.handover_checksum import Xxh64
 from hypersum.errors import InvariantError, Refused
 from tests.capture.counting import Trickle
 from tests.support.capture.decoding import KINDS, SKIPPABLE, decode, every, outcome, traffic, zstd
+from tests.support.capture.made_up_blocks import blocks as made_up
 
 
 def small_steps():

@@ -11,16 +11,16 @@ from unittest.mock import patch
 import numpy as np
 import pytest
 
-from experiments import made_up_blocks
-from experiments.made_up_blocks import blocks as made_up
-from experiments.made_up_blocks.__main__ import compare_many
 from hypersum.capture import handover_checksum, loaded
 from hypersum.capture.compression import Content, NoHandOver
 from hypersum.capture.streams import StoredPiece
 from hypersum.errors import InvariantError, Unavailable
 from hypersum.native import _loops
 from tests.capture.fuzz_decoders import fuzz, prepared, unprepared
+from tests.support.capture import made_up_blocks
 from tests.support.capture.decoding import KINDS, SKIPPABLE, contents, decode, every, traffic, zstd
+from tests.support.capture.made_up_blocks import blocks as made_up
+from tests.support.capture.made_up_blocks.__main__ import compare_many
 
 
 def in_parts(pack, data, between=b""):

@@ -14,7 +14,6 @@ from select import select
 import pytest
 from msgspec.structs import replace
 
-from bench.node_memory import with_cores
 from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.reductions import Take
 from hypersum.analysis.scan import Recipe
@@ -38,6 +37,7 @@ from hypersum.store.blobs import Blobs
 from tests.client.commands import Traffic, wait_for
 from tests.cluster.plain import reply_to, request, wait_until_ready
 from tests.ops.days import Day, connect, end
+from tests.support.cluster.readers import with_cores
 
 CORES = 3
 DAY = "2027-01-04"

@@ -17,7 +17,6 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from bench.node_memory import with_cores
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import spawn
 from hypersum.plan import stored
@@ -29,6 +28,7 @@ from tests.capture import forms, wire
 from tests.client.commands import Traffic, wait_for
 from tests.cluster.plain import is_passing, settled, wait_until_ready
 from tests.ops.days import connect
+from tests.support.cluster.readers import with_cores
 
 MIB = 2**20
 DAY = "2027-01-04"

@@ -9,7 +9,6 @@ import pytest
 from aiohttp import ClientPayloadError, web
 from aiohttp.test_utils import TestClient, TestServer
 
-from bench.node_memory import BLOB, Reader, fresh_node, peak_mib, random_tile, request, requests, scan_of
 from hypersum.analysis.job import unpack
 from hypersum.analysis.reductions import Piece
 from hypersum.analysis.sites import ask
@@ -23,6 +22,16 @@ from hypersum.node.precedence import Precedence
 from hypersum.plan.stored import Ref
 from hypersum.server import replies
 from hypersum.store.blobs import Blobs
+from tests.support.cluster.readers import (
+    BLOB,
+    Reader,
+    fresh_node,
+    peak_mib,
+    random_tile,
+    request,
+    requests,
+    scan_of,
+)
 
 READERS = 200
 BEFORE = b"other records" * 1000

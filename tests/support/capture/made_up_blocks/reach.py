@@ -10,9 +10,9 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from functools import lru_cache
 
-from experiments.made_up_blocks import blocks
-from experiments.made_up_blocks.blocks import DESCRIBED, OLDEST_OFFSET, ONE_SYMBOL, REPEATED, Table
 from hypersum.capture.streams import Chunk
+from tests.support.capture.made_up_blocks import blocks
+from tests.support.capture.made_up_blocks.blocks import DESCRIBED, OLDEST_OFFSET, ONE_SYMBOL, REPEATED, Table
 
 _LITERALS, _OFFSETS, _MATCHES = range(3)
 _PREDEFINED = (

@@ -1,4 +1,6 @@
-"""Give random files, mostly spoiled, to both hand-overs: python -m experiments.made_up_blocks FILES SEED
+"""Give random files, mostly spoiled, to both hand-overs.
+
+    python -m tests.support.capture.made_up_blocks FILES SEED
 
 Both must come to the same verdict. A file that the old one took must give the same content in each piece
 when it is read again from the old one's carries. `bench.handover --made-up-blocks` compares their speed.
@@ -10,10 +12,10 @@ import sys
 from collections import Counter
 from itertools import pairwise
 
-from experiments.made_up_blocks import in_use
 from hypersum.capture.compression import Content, NoHandOver
 from hypersum.capture.streams import StoredPiece
 from tests.capture.fuzz_decoders import some_content, some_frame, spoil, verdict
+from tests.support.capture.made_up_blocks import in_use
 
 
 def compare(packed, cuts):

@@ -3,8 +3,8 @@
 from dataclasses import replace
 from unittest.mock import patch
 
-from experiments.made_up_blocks.zstd import zstd_frame
 from hypersum.capture import compression
+from tests.support.capture.made_up_blocks.zstd import zstd_frame
 
 
 def in_use():

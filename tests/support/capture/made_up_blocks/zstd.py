@@ -16,14 +16,14 @@ from itertools import chain
 import msgspec
 import zstandard
 
-from experiments.made_up_blocks import blocks
-from experiments.made_up_blocks.blocks import BLOCK_BYTES, COMPRESSED, HEAD_BYTES, OLDEST_OFFSET
-from experiments.made_up_blocks.feeding import CHECKSUM_BYTES, EMPTY_BLOCK, Blocks, Decoder
-from experiments.made_up_blocks.reach import Reach
 from hypersum.capture.handover import NoHandOver, OpenMember, PieceEnd
 from hypersum.capture.handover_checksum import Xxh64
 from hypersum.capture.streams import Buffers, Chunk, CutShort, Input, undecodable
 from hypersum.errors import Refused
+from tests.support.capture.made_up_blocks import blocks
+from tests.support.capture.made_up_blocks.blocks import BLOCK_BYTES, COMPRESSED, HEAD_BYTES, OLDEST_OFFSET
+from tests.support.capture.made_up_blocks.feeding import CHECKSUM_BYTES, EMPTY_BLOCK, Blocks, Decoder
+from tests.support.capture.made_up_blocks.reach import Reach
 
 MAX_CARRIED_WINDOW = 8 << 20  # That of level 19.
 WINDOW_LEVEL = -3  # The least time for packing, sending and unpacking together: see journal/hand-over.md.

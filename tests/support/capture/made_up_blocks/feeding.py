@@ -8,10 +8,10 @@ from typing import Any
 
 import zstandard
 
-from experiments.made_up_blocks import blocks
-from experiments.made_up_blocks.blocks import BLOCK_BYTES, COMPRESSED, HEAD_BYTES, RAW, RLE
-from experiments.made_up_blocks.reach import Reach
 from hypersum.capture.streams import Buffers, Chunk, CutShort, Input, not_cut, other_sizes, undecodable
+from tests.support.capture.made_up_blocks import blocks
+from tests.support.capture.made_up_blocks.blocks import BLOCK_BYTES, COMPRESSED, HEAD_BYTES, RAW, RLE
+from tests.support.capture.made_up_blocks.reach import Reach
 
 CHECKSUM_BYTES = 4
 EMPTY_BLOCK = bytes(HEAD_BYTES)
