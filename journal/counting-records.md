@@ -97,7 +97,7 @@ Each asserted the old rule, and was replaced by one that holds the same workload
 | `tests/faults/lifetimes.py` | `send` of a part failed | An upload of it is turned away as a copy. It goes by the library, since a copy doesn't fail the command |
 | `tests/faults/copied.py` | No packet twice | Each packet exactly as often as acknowledged records have it, and a provable copy or merge is turned away |
 | `tests/simulation/judge.py` and `sets.py` | The same as `judge_copies`, at each snapshot | The same as it is now, at each commit. Each history also has a file and a part of it, so its seeds give other schedules |
-| The plants `copy-counted-again` and `sound-fork-refused` | No lookup, and a lower threshold | No lookup, and any record passes for any other |
+| The plants `copy-counted-again` and `sound-fork-refused` | No lookup, and a lower threshold | No lookup, and any record passes for any other. That makes false copies and false merges, and either complaint will do |
 | `test_racing_uploads.py`, `test_lost_overlaps.py` | A fork was refused. A salvage lacked a sound file's packets | A slice is. A salvage has them all |
 | `test_copy_histories.py`, `test_followed_copies.py`, `test_rewritten_copies.py` | A frame counted once in all of `editcap`'s forms | It counts once for each form at most, and none is lost |
 

@@ -101,7 +101,7 @@ def test_a_seed_gives_one_history_whatever_the_order_of_sets(tier):
         ("nodes", "false-parity", "P1 .* don't give what was sent"),
         ("sets", "shared-start-counted-again", "P2"),
         ("sets", "copy-counted-again", "P2 .* and both count"),
-        ("sets", "sound-fork-refused", "P1 .* is a copy"),
+        ("sets", "sound-fork-refused", "P1 .* (is a copy|has every packet of)"),
         ("nodes", "false-progress", "P5"),
         ("losses", "give-up-unchecked", "P1 .* was given up"),
     ],
