@@ -43,5 +43,10 @@ Six nodes had two cores of a busy machine, and the clients two more. There were 
 | --- | --- | --- | --- | --- | --- |
 | 0.9.0 | 400 | 30 `status DAY` | 41.9 s | 30 of 30 | 566 MiB |
 | Now | 400 | 30 `status DAY` | 0.16 s | None | 104 MiB |
+| Now | 400 | 30 `status --json` | 0.57 s | None | 256 MiB |
+| Now | 1,000 | One console with 30 pages | 0.26 s | None of 600 | 125 MiB |
+| Now, with 3,000 unpublished stray days instead | 400 | 30 `health` | 1.3 s | None | 180 MiB |
+
+An earlier run of 0.9.0 with that console had 5.6 s, and 45 failed looks of 294. In the last row the median was 1.0 s. The stray days had only just been sent, and we didn't separate their rounds from the readers.
 
 The tests, in `tests/cluster/test_crowds_of_readers.py`, count the days and names that each command asks for, and the work in a turn of the loop.
