@@ -67,4 +67,5 @@ We drew schedules of that in the simulation, with 4 to 7 nodes and uploads under
 
 `health` warns that copies are unchecked when a node that may hold some comes or goes. Drained nodes were exempt, since they hold nothing. But a replaced node is marked as drained at once, in the very moment when it is found down, and the newcomer had never held anything. So nothing was said until the next audit, which a backlog may put off for 30 s. The repair itself was never late.
 A node is now exempt only once a drain has really emptied it. The test is `test_health_is_not_ok_until_a_replaced_nodes_copies_are_back`.
+Of 54 schedules after the fix, 53 were right. In the other, `health` said ok for half a second while the last batch of the journal was being copied. **That remains:** it warns only of missing copies that belong to a day, and shows the journal's as data that is moving.
 A node that has just died is still called well until it is found down, which takes 2.5 s.

@@ -13,3 +13,5 @@
 `test_an_old_catalogs_checkpoint_leaves_no_gap_in_a_history_that_only_later_nodes_know` failed in its case `drained` once this fix had shifted its schedule. It fails in the same way without the fix, at seed 5 of 1 to 8. It assumes that each blob of the lost history has a copy on a node that isn't rolled back, but the checkpoint that the joins ask for is written while three old nodes are up, and may lie on those alone. All three copies are then lost, and the restore is rightly refused. The test now puts a copy of that checkpoint on a new node, and asserts what it did. It still fails if a join asks for no checkpoint.
 
 `test_a_holder_that_restarts_during_an_upload_is_asked_for_its_shard` failed for a like reason. It restarted the first node that had any shard, and in the new schedule that was one whose shard the upload had done without. It now restarts a node that the upload's ending names, and asserts what it did.
+
+`test_a_disk_that_is_started_under_another_id_and_address_keeps_its_slots` expected even a surplus shard to stay, and fails without this fix too, at seed 16. It now lets surplus copies go before it notes what the disk has.
