@@ -58,6 +58,7 @@ Trying only the lowest mark in place of 16 took the last row to 15 ms, but nearl
 - **All candidates for a merge in one pass.** A merge of 719 counted rotations and one more was still being read after 30 s. One file is proof enough, and the hours' counts show that it is no copy. It now takes 1 s, and a true copy of 720 rotations 2 s (one run each, on three local nodes).
 - **An early copy as a file of its own.** Two interfaces that begin with the same few broadcasts made the second a merge of the first one's early copy.
 - **Judging only the day that is filled again.** The simulation found an acknowledged file turned away after a deletion, since another had all its records on that side of midnight. A file that counts in another day is now no copy.
+- **`build` judging each file as soon as it was counted.** A file that needed a reading was overtaken by a smaller one, so 5 of 680 seeded builds kept another file of a pair than the model did. It now judges them from the largest down.
 - **No refusal for likeness at all.** A capture that had gone before it was migrated from format 1 has no identity, so its pcapng form would have counted again. Files of its time still need `--separate` (`plan/old_digests.py`).
 
 ## Stored holes

@@ -41,6 +41,7 @@ from hypersum.work.band import lead
 from hypersum.work.crew import HERE, Crew, FileCount
 from hypersum.work.folder_intake import take_in
 from hypersum.work.gathering import CapturesMissing, gather
+from hypersum.work.line import Line, Place
 from hypersum.work.measuring import UNRECORDED, Pass, Step, check, reach_of
 from hypersum.work.pages import snapshot_refs
 from hypersum.work.round import Contents, Round, read_contents
@@ -50,6 +51,7 @@ STDIN = Path("-")
 KEEP_VERSIONS_S = 3600
 PIPE_BYTES = 1 << 20
 SMALL_FILES, SMALL_BYTES = 4, 1 << 20
+OPEN_FILES = 1024  # That are being counted, or wait to be judged.
 _DAMAGE = Corrupt, NotFound, InputLost
 
 
@@ -324,13 +326,19 @@ class _Builder:
         days: set[str] = set()
         # The largest go first, so that no core is left alone with one at the end.
         largest_first, all_bytes = sorted(captures, key=_size, reverse=True), sum(map(_size, captures))
+        # More than there are workers, so that a core counts while other files' leaves wait for the disk.
+        counting, line = asyncio.Semaphore(2 * self.jobs + 16), Line()
 
-        async def count_file(path: Path, tap: str, name: str, *, lasts: bool, insists: bool = False) -> Ack:
+        async def count_file(
+            path: Path, tap: str, name: str, place: Place, *, lasts: bool, insists: bool = False
+        ) -> Ack:
             # A file that is much of the input gets as much of the cores.
             threads = max(1, min(self.jobs, self.jobs * _size(path) // max(1, all_bytes)))
             job = FileCount(absolute(path), tap, name, self.shape.sample_stride, threads, self.kinds)
             try:
-                segment = await self.crew.take(job)
+                async with counting:
+                    segment = await self.crew.take(job)
+                await place.wait()
                 for day in segment.days:
                     await self._require_receipts(day)
                 ack = await take_in(
@@ -346,25 +354,27 @@ class _Builder:
                 raise
             except (NotFound, Unavailable) as error:
                 raise Refused("it changed while it was read: try again") from error
+            place.leave()
             await self.index.commits.flush()
             return ack
 
-        async def count(path: Path, *, insists: bool) -> Ack:
+        async def count(path: Path, place: Place, *, insists: bool) -> Ack:
             if _is_file(path):
                 return await count_file(
-                    path, tap or _tap_of(path), names.name_of(path), lasts=True, insists=insists
+                    path, tap or _tap_of(path), names.name_of(path), place, lasts=True, insists=insists
                 )
             # Settling a capture's identity may take a second reading, which a pipe can't give.
             with NamedTemporaryFile(dir=self.out / "drafts", suffix=DRAFT_SUFFIX) as spool:
                 await _copy(path, spool)
                 return await count_file(
-                    Path(spool.name), tap or _tap_of(path), names.name_of(path), lasts=False
+                    Path(spool.name), tap or _tap_of(path), names.name_of(path), place, lasts=False
                 )
 
         async def take_turns(waiting: Iterator[Path], later: list[Path] | None) -> None:
             for path in waiting:
                 try:
-                    ack = await count(path, insists=later is not None)
+                    with line.place() as place:
+                        ack = await count(path, place, insists=later is not None)
                 except Copy as error:
                     self.result.copies.append(copy := Copy(f"{names.text_of(path)}: {error}"))
                     on_file(copy)
@@ -379,10 +389,9 @@ class _Builder:
                     days.update(ack.days)
                     on_file(replace(ack, file=names.text_of(path)))
 
-        # More turns than workers, so that a core counts while other files' commits wait for the disk.
         waiting, later = iter(largest_first), list[Path]()
-        await all_of(take_turns(waiting, later) for _ in range(2 * self.jobs + 16))
-        await take_turns(iter(sorted(later)), None)
+        await all_of(take_turns(waiting, later) for _ in range(min(len(captures), OPEN_FILES)))
+        await take_turns(iter(sorted(later, key=_size, reverse=True)), None)
         return days
 
     async def _require_receipts(self, day: str) -> None:

@@ -1,6 +1,7 @@
 """A file is turned away only on exact proof that it is a copy or a merge. Any other counts whole."""
 
 import asyncio
+import bz2
 import gzip
 import random
 from collections import Counter
@@ -506,6 +507,15 @@ def test_a_copy_stops_a_build_only_at_a_tap_of_several_writers(writers, tmp_path
         write(tmp_path / f"east/{name}.pcap", wire.pcap(packets))
     (folder := ByBuild(tmp_path)).deliver(tmp_path / "east/whole.pcap", "--writers", writers)
     assert "is a copy" in folder.deliver(tmp_path / "east", code=writers - 1).err
+
+
+def test_a_build_judges_the_largest_file_first_however_long_that_takes_to_count(tmp_path):
+    noise = random.Random(0).randbytes
+    slow = [one._replace(frame=one.frame + noise(400), wire=0) for one in link()]
+    write(tmp_path / "east/whole.pcap.bz2", bz2.compress(wire.pcap(slow), 1))
+    write(tmp_path / "east/part.pcap", wire.pcap(slow[500:520]))
+    assert "part.pcap: it is a copy" in (folder := ByBuild(tmp_path)).deliver(tmp_path / "east").err
+    assert folder.cells(DAYS[0]) == wire.cells(link())
 
 
 def test_a_build_finds_the_source_of_a_copy_though_that_has_been_compressed_since(tmp_path):
