@@ -53,6 +53,9 @@ The last rule was chosen because no threshold in it can remove an acknowledged r
 So 1,600 appends a second from taps of 16 threads would take a quarter of the coordinator's core for judging (projected).
 Trying only the lowest mark in place of 16 took the last row to 15 ms, but nearly quadrupled the uneven threads' readings, so it wasn't kept.
 
+The study's fuzzer compares `build` with a plain model of the rule: totals, copies, refusals and the note to readers. Release 0.9.0 departed from it in 402 of 680 builds. None of 680 fresh ones does now.
+On the files of a real tcpdump and dumpcap, `build` gave the model's totals in all 14 cases.
+
 ## What was tried and failed
 
 - **All candidates for a merge in one pass.** A merge of 719 counted rotations and one more was still being read after 30 s. One file is proof enough, and the hours' counts show that it is no copy. It now takes 1 s, and a true copy of 720 rotations 2 s (one run each, on three local nodes).
