@@ -61,7 +61,7 @@ On the files of a real tcpdump and dumpcap, `build` gave the model's totals in a
 - **All candidates for a merge in one pass.** A merge of 719 counted rotations and one more was still being read after 30 s. One file is proof enough, and the hours' counts show that it is no copy. It now takes 1 s, and a true copy of 720 rotations 2 s (one run each, on three local nodes).
 - **An early copy as a file of its own.** Two interfaces that begin with the same few broadcasts made the second a merge of the first one's early copy.
 - **Judging only the day that is filled again.** The simulation found an acknowledged file turned away after a deletion, since another had all its records on that side of midnight. A file that counts in another day is now no copy.
-- **`build` judging each file as soon as it was counted.** A file that needed a reading was overtaken by a smaller one, so 5 of 680 seeded builds kept another file of a pair than the model did. It now judges them from the largest down.
+- **`build` judging each file as soon as it was counted.** A file that needed a reading was overtaken by a smaller one, so 4 of 680 seeded builds kept another file of a pair than the model did. It now judges them from the largest down. A fifth departure, at seed 200319, is the fuzzer's: it gives two files one name, and so overwrites one.
 - **No refusal for likeness at all.** A capture that had gone before it was migrated from format 1 has no identity, so its pcapng form would have counted again. Files of its time still need `--separate` (`plan/old_digests.py`).
 
 ## Stored holes
