@@ -5,7 +5,6 @@ import io
 import json
 
 import duckdb
-import graphblas
 import pandas
 import pytest
 
@@ -20,6 +19,8 @@ from hypersum.periods import start_s
 from tests.analysis.stores import ARP, pcap
 from tests.exports.samples import DAY, view_of
 from tests.support.analysis.commands import read, run
+
+graphblas = pytest.importorskip("graphblas")
 
 LINK, STRANGER = ("192.0.2.1", "198.51.100.1"), ("203.0.113.1", "203.0.113.2")
 MIDNIGHT, ONE, TWO = (start_s(DAY) + 3600 * hour for hour in range(3))

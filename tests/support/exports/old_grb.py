@@ -2,9 +2,11 @@
 
 import io
 
-import graphblas
+import pytest
 
 from hypersum.analysis.export.grb import write_grb
+
+graphblas = pytest.importorskip("graphblas")
 
 
 def write_grb_of_0_4_0(cells, out, name):
