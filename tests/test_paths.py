@@ -17,11 +17,6 @@ UNSAFE = re.compile(
     r"(?!paths\.\w+$).*\.(exists|is_(dir|file|symlink|mount|fifo|socket|\w+_device)|r?glob|iglob)"
     r"|os\.path\.(lexists|is(dir|file|link|mount))|os\.f?walk|os\.[FR]_OK"
 )
-# These are yet to be converted.
-PENDING = (
-    # The tap's side.
-    "tap/",
-)
 
 
 @pytest.mark.parametrize("ask", QUESTIONS)
@@ -90,6 +85,6 @@ def test_the_product_asks_only_through_paths():
     assert not [
         f"{name} uses {unsafe}: use hypersum.paths"
         for path in ROOT.rglob("*.py")
-        if not (name := str(path.relative_to(ROOT))).startswith(("paths.py", *PENDING))
+        if not (name := str(path.relative_to(ROOT))).startswith("paths.py")
         for unsafe in unsafe_names(path.read_bytes())
     ]

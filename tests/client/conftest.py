@@ -5,7 +5,7 @@ from itertools import count
 import pytest
 
 from hypersum.periods import day_of
-from hypersum.tap import removal
+from hypersum.tap import keeping
 from tests.client.fakes import Fakes
 
 
@@ -37,4 +37,4 @@ def _own_state(tmp_path_factory, monkeypatch):
 @pytest.fixture
 def as_if_rotated(monkeypatch):
     """Have watchers take each file's writer to have begun another, for tests of what follows a removal."""
-    monkeypatch.setattr(removal, "latest_files", lambda *_: set())
+    monkeypatch.setattr(keeping, "latest_files", lambda *_: set())

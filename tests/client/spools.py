@@ -3,6 +3,8 @@
 import errno
 import fcntl
 import io
+import os
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -50,14 +52,15 @@ class NotingCluster:
 
 def forbid(monkeypatch, folder):
     """Make a folder unreadable, even for root."""
-    iterdir = Path.iterdir
 
-    def guarded(path):
+    def guarded(usual, path="."):
         if path == folder:
             raise PermissionError(errno.EACCES, "Permission denied")
-        return iterdir(path)
+        return usual(path)
 
-    monkeypatch.setattr(Path, "iterdir", guarded)
+    iterdir = Path.iterdir
+    monkeypatch.setattr(Path, "iterdir", lambda path: guarded(iterdir, path))
+    monkeypatch.setattr(os, "scandir", partial(guarded, os.scandir))
 
 
 def pretend_mounted(monkeypatch, folder, kind):
@@ -76,9 +79,10 @@ def pretend_hidden_writers(monkeypatch, folder):
 def pretend_nfs(monkeypatch, folder):
     """As NFSv4 without delegations, which answers EAGAIN whether a file is open or not."""
 
-    def refuse(_, command, __):
+    def refuse(file, command, argument, usual=fcntl.fcntl):
         if command == fcntl.F_SETLEASE:
             raise BlockingIOError(errno.EAGAIN, "Resource temporarily unavailable")
+        return usual(file, command, argument)
 
     pretend_mounted(monkeypatch, folder, "nfs4")
     monkeypatch.setattr(fcntl, "fcntl", refuse)

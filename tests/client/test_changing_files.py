@@ -14,7 +14,7 @@ import pytest
 from hypersum.errors import Unavailable
 from hypersum.periods import DAY_S, start_s
 from hypersum.tap import appends
-from hypersum.tap.disk.files import IDLE_S
+from hypersum.tap.disk.facts import IDLE_S
 from tests.capture import forms
 from tests.support.client.live import Capture, tap  # noqa: F401
 from tests.support.client.lost_files import capture_at, signs_monday_off, spool  # noqa: F401
@@ -167,8 +167,8 @@ def test_whenever_a_followed_file_changes_each_removed_packet_was_counted(tap, m
 def test_a_ring_file_that_comes_and_goes_while_the_cluster_is_silent_holds_its_day(
     spool, monkeypatch, waits_in
 ):
-    scans, scan = threading.Semaphore(0), spool.watcher._scan
-    monkeypatch.setattr(spool.watcher, "_scan", lambda: (scan(), scans.release()))
+    scans, scan = threading.Semaphore(0), spool.watcher.scan
+    monkeypatch.setattr(spool.watcher, "scan", lambda **how: (scan(**how), scans.release()))
 
     def silent(*arguments, **options):
         delattr(spool, waits_in)

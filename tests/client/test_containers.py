@@ -15,6 +15,7 @@ from hypersum.paths import real_path
 from hypersum.periods import start_s
 from hypersum.store.folder import CATALOG_FILE
 from hypersum.tap import sending, watch
+from hypersum.tap.disk.facts import IDLE_S
 from tests.client.commands import COMMAND, run, write
 from tests.client.spools import NotingCluster
 from tests.support.client.watcher import MONDAY, TUESDAY, pcap
@@ -69,7 +70,7 @@ def test_a_watcher_does_not_sign_off_the_tap_of_another_containers_spool(contain
         watcher = watch.Watcher(sending.Sender(cluster), [spool], clock=lambda: now_s)  # noqa: B023
         for _ in range(6):
             watcher.step()
-            now_s += watch.IDLE_S
+            now_s += IDLE_S
         watcher.close()
     assert cluster.signed == [("east", MONDAY)]
 

@@ -4,7 +4,7 @@ import os
 import shutil
 import subprocess
 import time
-from contextlib import closing
+from contextlib import ExitStack
 from itertools import count
 
 import msgspec
@@ -14,10 +14,12 @@ from hypersum.client.cluster import Cluster
 from hypersum.client.upload.exchange import Exchange
 from hypersum.protocol import api
 from hypersum.tap import sending
-from hypersum.tap.notes import SentLog
-from hypersum.tap.notes_file import NotesFile
+from hypersum.tap.book import Book
+from hypersum.tap.days import sign_off_call
+from hypersum.tap.disk import scanning
 from tests.client.commands import Traffic, wait_for, write
 from tests.client.spools import NotingCluster, forbid, pretend_nfs
+from tests.support.permissions import unreadable
 
 MONDAY, TUESDAY = "2027-01-04", "2027-01-05"
 TRAFFIC = Traffic(MONDAY, 100)
@@ -117,13 +119,14 @@ def test_a_copy_that_gets_its_name_beside_named_files_during_the_send_holds_the_
 def test_a_copy_that_gets_its_name_just_after_a_listing_is_sent_first(spool, monkeypatch, listing):
     copy, listings, find = write(spool / ".b.pcap.Qx81Lm", TRAFFIC.pcap()), count(1), sending.find_captures
 
-    def list_and_then_rename(paths):
-        found = find(paths)
+    def list_and_then_rename(*given):
+        found = find(*given)
         if next(listings) == listing:
             copy.rename(spool / "b.pcap")
         return found
 
-    monkeypatch.setattr(sending, "find_captures", list_and_then_rename)
+    for module in sending, scanning:
+        monkeypatch.setattr(module, "find_captures", list_and_then_rename)
     sent, signed, failure = send(spool)
     assert (sent.get("b.pcap"), signed) == (100, [MONDAY]) or (signed == [] and "b.pcap" in failure)
 
@@ -212,7 +215,23 @@ def test_an_open_file_holds_its_day_when_it_is_standard_input(tmp_path, day, is_
     assert ["still being written" in str(one) for one in result.failures] == [True] * is_held
 
 
-def test_a_plain_sign_off_has_no_field_that_older_nodes_refuse(tmp_path):
-    with closing(SentLog(NotesFile(NotingCluster.config, None, [tmp_path]), MONDAY, print)) as log:
-        for call in log.sign_off("east", MONDAY), api.SignOff("east", MONDAY, since=1):
-            assert "resent_digest" not in msgspec.to_builtins(call)
+def test_a_plain_sign_off_has_no_field_that_older_nodes_refuse():
+    for call in sign_off_call(Book("east"), MONDAY), api.SignOff("east", MONDAY, since=1):
+        assert "resent_digest" not in msgspec.to_builtins(call)
+
+
+@pytest.mark.parametrize("named", ["folder", "file"])
+@pytest.mark.parametrize("closed", ["disk", "disk/east"])
+def test_a_folder_that_can_no_longer_be_read_at_the_last_look_is_not_signed_off(tmp_path, closed, named):
+    path, cluster = write(tmp_path / "disk/east/a.pcap", TRAFFIC.pcap()), NotingCluster()
+    with ExitStack() as stack:
+        sender = sending.Sender(
+            cluster, "east", on_file=lambda _: stack.enter_context(unreadable(tmp_path / closed))
+        )
+        result = sending.send(sender, [path if named == "file" else path.parent], done=[MONDAY])
+    assert cluster.sent and cluster.signed == [] and "can't be read" in str(result.failures)
+
+
+def test_a_folder_that_has_gone_at_the_last_look_is_not_signed_off(spool):
+    _, signed, failure = send(spool, on_file=lambda _: shutil.rmtree(spool, ignore_errors=True))
+    assert signed == [] and "is missing" in failure

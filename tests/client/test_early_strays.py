@@ -6,7 +6,7 @@ import pytest
 
 from hypersum.errors import Refused
 from hypersum.periods import DAY_S
-from hypersum.tap.disk.files import IDLE_S
+from hypersum.tap.disk.facts import IDLE_S
 from tests.capture import wire
 from tests.client.copies import with_days
 from tests.support.client.live import Capture, tap  # noqa: F401

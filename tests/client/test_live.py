@@ -3,16 +3,14 @@
 import os
 import random
 import re
-import sqlite3
 import struct
 import threading
 import time
 from collections import Counter
-from contextlib import closing, suppress
+from contextlib import suppress
 
 import pytest
 import zstandard
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from hypersum.client.cluster import Cluster
@@ -23,7 +21,7 @@ from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol import api
 from hypersum.tap import appends
-from hypersum.tap.state import state_folder
+from hypersum.tap.book import MARKS
 from tests.capture import forms
 from tests.client.commands import cells_of, health, json_lines, run, write
 from tests.client.spools import pretend_nfs
@@ -442,12 +440,8 @@ def with_another_link_type(mark):
 def test_a_damaged_mark_is_reported_and_its_file_sent_from_the_beginning(tap, damage):  # noqa: F811
     capture = Capture(tap.noon_s)
     tap.follow(capture, [200])
-    tap.watcher.close()
-    with closing(sqlite3.connect(next(state_folder().glob("*.sqlite")))) as db, db:
-        [(mark,)] = db.execute("SELECT mark FROM marks")
-        db.execute(
-            "UPDATE marks SET mark = ?", [msgpack.encode(damage(msgpack.decode(mark, type=appends.Mark)))]
-        )
+    [(start, mark)] = (book := tap.watcher.book("east")).tables[MARKS].items()
+    book.put(MARKS, start, damage(mark))
     tap.grow(capture.data())
     tap.restart()
     tap.wait()

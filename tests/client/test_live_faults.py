@@ -11,7 +11,8 @@ import pytest
 from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
-from hypersum.tap.notes import SentLog
+from hypersum.tap.book import Book
+from hypersum.tap.ledger import Ledger
 from tests.capture import forms
 from tests.client.commands import json_lines, run, write
 from tests.ops.days import end
@@ -20,7 +21,8 @@ from tests.support.client.live import Capture, Killed, Link, Tap
 # Everything that a watcher does which outlasts it.
 EFFECTS = {
     Link: ["upload", "call"],
-    SentLog: ["record", "note_days", "put_mark", "drop_mark", "keep_only", "sign"],
+    Book: ["acknowledge", "prove"],
+    Ledger: ["_changed_rows", "_copy_holds"],  # Just before and after a transaction.
     Path: ["rename", "unlink"],
 }
 
@@ -31,6 +33,7 @@ def wait_or_die(tap, effects, fatal):
     def counted(function):
         def effect(*arguments, **options):
             if next(effects) == fatal:
+                tap.watcher.save = lambda **_: None  # The dead store nothing more.
                 raise Killed
             return function(*arguments, **options)
 

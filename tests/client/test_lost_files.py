@@ -13,9 +13,9 @@ from hypersum.client.upload.driver import lack_of_room
 from hypersum.errors import Busy
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
-from hypersum.tap import watch
-from hypersum.tap.disk import unfinished
-from hypersum.tap.disk.files import IDLE_S, RETRY_S
+from hypersum.tap.disk import scanning, unfinished
+from hypersum.tap.disk.facts import IDLE_S, RETRY_S
+from hypersum.tap.ledger import Ledger
 from hypersum.tap.sender import Sender
 from hypersum.tap.sending import send
 from tests.client.commands import write
@@ -78,7 +78,7 @@ def step_with_a_pause_after_the_listing(spool, monkeypatch, meanwhile):
         return found
 
     with monkeypatch.context() as patch:
-        patch.setattr(watch, "survey", survey)
+        patch.setattr(scanning, "survey", survey)
         spool.watcher.step()
 
 
@@ -304,17 +304,18 @@ def test_files_that_send_removes_while_the_watcher_is_stopped_hold_nothing(spool
 
 
 @pytest.mark.usefixtures("as_if_rotated")
-def test_the_notes_are_on_the_disk_before_a_sent_file_is_removed(spool, monkeypatch):
-    path, synced = spool.folder / "east/b.pcap", []
+def test_the_ledger_has_an_acknowledgement_before_its_file_is_removed(spool, monkeypatch):
+    path, stored, rename = spool.folder / "east/b.pcap", [], Path.rename
 
-    def note_sync(descriptor):
-        is_notes = Path(f"/proc/self/fd/{descriptor}").readlink().name.endswith(".sqlite-wal")
-        synced.extend([(is_notes, spool.sent[-1][0], path.exists())] * is_notes)
+    def note_and_rename(self, target):
+        files = Ledger(spool.watcher.ledgers["east"].path).book.files.values()
+        stored.extend(file.state for file in files if file.path == self)
+        return rename(self, target)
 
-    monkeypatch.setattr(os, "fsync", note_sync)
+    monkeypatch.setattr(Path, "rename", note_and_rename)
     spool.add("east/b.pcap", capture_at(MONDAY, 300))
     spool.wait()
-    assert synced == [(True, "a.pcap", True), (True, "b.pcap", True)] and not path.exists()
+    assert stored == ["acknowledged"] and not path.exists()
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -7,8 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from hypersum.tap.disk import files as tapfiles
-from hypersum.tap.disk import nfs, writers
+from hypersum.tap.disk import facts, nfs, writers
 from tests.client.commands import Traffic, write
 from tests.support.client.watcher import MONDAY, Tap
 
@@ -34,7 +33,7 @@ def spool(tmp_path):
 
 def is_kept_and_holds_its_day(spool):
     for _ in range(3):
-        spool.wait(2 * tapfiles.IDLE_S)
+        spool.wait(2 * facts.IDLE_S)
     assert spool.sent and (spool.folder / "east/a.pcap").exists() == (not spool.signed)
     return not spool.signed
 
@@ -108,7 +107,7 @@ def test_a_file_is_kept_once_an_exports_path_leads_to_its_folder(tmp_path, machi
     assert spool.folder not in nfs.SERVER.folders()
     link.unlink(missing_ok=True)
     link.symlink_to(spool.folder)
-    spool.wait(6 * tapfiles.IDLE_S)
+    spool.wait(6 * facts.IDLE_S)
     assert spool.sent and (spool.folder / "east/a.pcap").exists()
 
 
@@ -143,4 +142,4 @@ def test_an_export_through_a_bind_mount_is_known(tmp_path, machine, monkeypatch,
     mounts += f"0 1 8:1 {tmp_path}/a\\040spool /export/in rw - ext4 disk rw\n"
     monkeypatch.setattr(writers, "MOUNTS", write(tmp_path / "mountinfo", mounts.encode()))
     write(machine / ETAB, f"{exported}\t*(rw,crossmnt)\n".encode())
-    assert tapfiles.is_being_written(path) is (None if is_kept else False)
+    assert writers.is_being_written(path) is (None if is_kept else False)

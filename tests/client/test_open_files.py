@@ -11,7 +11,7 @@ from types import SimpleNamespace
 import pytest
 
 from hypersum.tap import sending
-from hypersum.tap.disk import files, writers
+from hypersum.tap.disk import facts, writers
 from hypersum.tap.pipes import Pipes
 from tests.client.commands import run, write
 from tests.client.spools import NotingCluster, pretend_hidden_writers, pretend_mounted
@@ -37,7 +37,7 @@ def test_a_capture_that_is_copied_over_another_in_place_is_never_joined_to_it(ta
     for count in 200, 400:
         tap.grow(new.data(count))
         {"no": tap.names, "with notes": tap.restart, "without notes": tap.lose_notes}[restart]()
-        tap.wait(2 * files.IDLE_S)
+        tap.wait(2 * facts.IDLE_S)
     tap.grow(new.data())
     tap.close()
     tap.wait()
@@ -172,7 +172,7 @@ def test_a_small_compressed_file_that_stays_open_is_sent_whole(tap):
     capture = Capture(tap.noon_s, 5)
     tap.open("a.pcap.gz")
     tap.grow(gzip.compress(capture.data()))
-    tap.wait(3 * files.IDLE_S, steps=20)
+    tap.wait(3 * facts.IDLE_S, steps=20)
     assert (tap.link.sent, tap.cells()) == ([("a.pcap.gz", 0, 5)], capture.cells())
 
 

@@ -55,6 +55,7 @@ def test_a_followed_file_of_a_subfolders_tap_ends_no_watcher_that_gets_a_token_f
         tap.wait(10, steps=10)
     tap.wait(10, steps=10)
     tap.link = Link(tmp_path / "east.toml")
+    (tap.folder / "lab/a.pcap").touch()  # So that the cluster is asked about it again.
     tap.restart()
     with closing(tap.watcher):
         write(tap.folder / "b.pcap", Capture(tap.noon_s + 60).data())

@@ -11,8 +11,8 @@ import pytest
 from hypersum.client.cluster import Cluster
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
-from hypersum.tap import sending
-from hypersum.tap.disk import files
+from hypersum.tap import removal, sending
+from hypersum.tap.disk import facts
 from tests.capture import forms
 from tests.client.commands import Traffic, wait_for, write
 from tests.client.spools import NotingCluster, pretend_mounted
@@ -59,19 +59,6 @@ def test_a_file_that_is_replaced_with_its_times_kept_after_it_was_read_is_not_re
     assert path.exists()
 
 
-def test_notes_without_change_times_still_save_sending(tmp_path):
-    spool = stepped.Tap(tmp_path / "east")
-    spool.add("a.pcap", Traffic(MONDAY, 20).pcap())
-    status, log = (spool.folder / "a.pcap").stat(), spool.watcher._log
-    stamp = f"Stamp(inode={status.st_ino}, size={status.st_size}, modified_ns={status.st_mtime_ns})"
-    with log._file.connect() as db:
-        db.execute("INSERT INTO sent VALUES (?, ?)", [bytes(spool.folder / "a.pcap"), stamp])
-    log.close()
-    spool.restart()
-    spool.wait()
-    assert spool.sent == []
-
-
 @pytest.mark.parametrize("kind", ["fuse", "fuse.mergerfs", "virtiofs", "gpfs"])
 def test_nothing_is_removed_where_a_lease_may_not_know_of_the_writer(tmp_path, monkeypatch, kind):
     os.utime(path := write(tmp_path / "east/a.pcap", Traffic(MONDAY).pcap()), (0, 0))
@@ -100,7 +87,7 @@ def test_an_open_file_that_gains_nothing_after_its_day_was_deleted_is_sent_again
     capture = Capture(tap.noon_s)
     tap.open("a.pcap")
     tap.grow(forms.COMPRESSORS[codec](capture.data()) if codec else capture.data())
-    tap.wait(2 * files.IDLE_S, steps=40)
+    tap.wait(2 * facts.IDLE_S, steps=40)
     delete_day(tap)
     tap.close()
     tap.wait()
@@ -115,13 +102,13 @@ def test_a_removal_that_had_to_wait_needs_the_clusters_word_again(tap, monkeypat
 
     capture = Capture(tap.noon_s)
     with monkeypatch.context() as patch:
-        patch.setattr(files, "remove_sent", refuse)
+        patch.setattr(removal, "remove_sent", refuse)
         tap.follow(capture, [600]) if followed else write(tap.folder / "a.pcap", capture.data())
         tap.close()
-        tap.wait(10 * files.RETRY_S)
+        tap.wait(10 * facts.RETRY_S)
     assert len(tap.link.sent) == 1
     delete_day(tap)
-    tap.wait(10 * files.RETRY_S)
+    tap.wait(10 * facts.RETRY_S)
     assert (tap.names(), tap.cells()) == ([], capture.cells())
 
 
@@ -166,7 +153,7 @@ def test_a_file_in_a_folder_that_is_reached_through_proc_is_a_file(cluster, past
 def test_a_file_that_a_removal_left_with_a_hole_gives_way_and_goes_only_with_its_whole_copy(
     tmp_path, watches, name, monkeypatch
 ):
-    monkeypatch.setattr(files, "READ_BYTES", 1000)
+    monkeypatch.setattr(removal, "READ_BYTES", 1000)
     spool, capture = stepped.Tap(tmp_path / "east"), Capture(10**9)
     pack = bytes if name == "a.pcap" else forms.COMPRESSORS["gzip"]
 

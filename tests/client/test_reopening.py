@@ -8,8 +8,8 @@ import shutil
 import pytest
 
 from hypersum.periods import DAY_S
-from hypersum.tap import reopening
-from hypersum.tap.disk import files
+from hypersum.tap import keeping
+from hypersum.tap.disk import writers
 from tests.support.client.rotations import MIDNIGHT_S, bring, covering, spool  # noqa: F401
 
 
@@ -58,7 +58,7 @@ def test_only_so_many_stay(spool, monkeypatch, lack):
     if lack == "room":
         monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(free=22 * size))
     else:
-        monkeypatch.setattr(reopening, "MOST_FILES", 2)
+        monkeypatch.setattr(keeping, "MOST_FILES", 2)
     for number in range(1, 5):
         bring(spool, f"{number}.pcap", 400 * number, 400 * number + 300)
     assert spool.names() == ["2.pcap", "3.pcap", "4.pcap"]
@@ -78,8 +78,8 @@ def test_a_local_writers_last_bytes_amid_a_scan_are_no_sign(spool, monkeypatch):
             file.close()
         return ask(path)
 
-    data, ask = covering(0, 300), files.is_being_written
-    monkeypatch.setattr(files, "is_being_written", close_and_ask)
+    data, ask = covering(0, 300), writers.is_being_written
+    monkeypatch.setattr(writers, "is_being_written", close_and_ask)
     with spool.open("a.pcap", data[: len(data) // 2]) as file:
         spool.watcher.step()
     os.utime(spool.folder / "a.pcap", (MIDNIGHT_S + 300,) * 2)

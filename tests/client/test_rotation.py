@@ -17,17 +17,20 @@ def follow_the_last_file(tap):  # noqa: F811
 
 def test_a_rotation_after_midnight_ends_the_wait_for_the_next_scan(tap, monkeypatch):  # noqa: F811
     follow_the_last_file(tap)
+    tap.watcher.step()
+    tap.watcher.step()
     slept_s, scanned = [], tap.folder.stat().st_mtime_ns
 
     def rotate_meanwhile(seconds):
         slept_s.append(seconds)
-        tap.open("b.pcap")
-        assert tap.folder.stat().st_mtime_ns != scanned
+        if len(slept_s) == 2:  # The first is the rest after any scan.
+            tap.open("b.pcap")
+            assert tap.folder.stat().st_mtime_ns != scanned
 
     with monkeypatch.context() as patch:
         patch.setattr(watch, "time", SimpleNamespace(monotonic=lambda: sum(slept_s), sleep=rotate_meanwhile))
-        tap.watcher._wait_for_rotation(watch.SCAN_S)
-    assert sum(slept_s) <= watch.SCAN_S / 4
+        tap.watcher.rest()
+    assert len(slept_s) == 2 and slept_s[1] <= watch.SCAN_S / 4
 
 
 def test_the_next_files_first_append_lets_the_sign_off_go_first(tap, monkeypatch):  # noqa: F811

@@ -10,7 +10,7 @@ import pytest
 
 from hypersum.periods import DAY_S
 from hypersum.protocol import api
-from hypersum.tap.disk.files import IDLE_S
+from hypersum.tap.disk.facts import IDLE_S
 from hypersum.tap.rotations import Span, may_be_latest
 from tests.client.commands import write
 from tests.client.spools import pretend_nfs
@@ -163,6 +163,7 @@ def test_a_kept_file_goes_on_the_clusters_word_and_is_sent_again_only_if_need_be
     if deleted:
         delete_day(tap)
     tap.link.sent.clear()
+    tap.link.upload_tiny = lambda _, files, __: [None] * len(files)  # The link notes no bundle.
     write(tap.folder / "b.pcap", Capture(tap.noon_s + 100, seed=1).data())
     tap.wait(10, steps=10)
     assert (tap.names(), tap.link.call(api.GetDay(tap.day)).packets) == (["b.pcap"], size + 600)

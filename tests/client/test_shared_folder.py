@@ -2,7 +2,7 @@
 
 import pytest
 
-from hypersum.tap.disk.files import IDLE_S
+from hypersum.tap.disk.facts import IDLE_S
 from tests.client.commands import Traffic
 from tests.client.spools import pretend_nfs
 from tests.support.client.rotations import covering

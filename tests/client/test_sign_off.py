@@ -4,9 +4,8 @@
 
 import errno
 import os
-import sqlite3
 import time
-from contextlib import closing, nullcontext
+from contextlib import nullcontext
 
 import pytest
 from msgspec.structs import replace
@@ -14,9 +13,9 @@ from msgspec.structs import replace
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
-from hypersum.tap import notes as sent_log
-from hypersum.tap import notes_file
-from hypersum.tap.disk import files, writers
+from hypersum.tap import days
+from hypersum.tap.book import LIVES, Book
+from hypersum.tap.disk import facts, writers
 from hypersum.tap.sender import Sender
 from hypersum.tap.sending import send
 from tests.capture import forms
@@ -164,16 +163,15 @@ def test_a_deleted_day_is_not_signed_off_until_it_has_all_its_files_again(tap, f
 @pytest.mark.parametrize("notes", ["whole", "cut down", "of 0.5.0"])
 @pytest.mark.usefixtures("as_if_rotated")
 def test_a_late_file_does_not_sign_off_a_day_that_was_deleted_after_its_sign_off(tap, notes, monkeypatch):
-    monkeypatch.setattr(sent_log, "KEPT_FILES", 0 if notes == "cut down" else 10)
+    monkeypatch.setattr(days, "KEPT_FILES", 0 if notes == "cut down" else 10)
     tap.now_s += DAY_S
     write(tap.folder / "next.pcap", Capture(tap.now_s).data())
     write(tap.folder / "a.pcap", Capture(tap.noon_s).data())
     assert signs_off(tap)
     delete_day(tap)
     if notes == "of 0.5.0":
-        tap.watcher.close()
-        with closing(sqlite3.connect(next(notes_file.state_folder().glob("*.sqlite")))) as db:
-            db.executescript("DROP TABLE lives")
+        for key in list((book := tap.watcher.book("east")).tables[LIVES]):
+            book.put(LIVES, key, None)
     tap.restart()
     write(tap.folder / "late.pcap", Capture(tap.noon_s + 100, seed=1).data())
     assert not signs_off(tap)
@@ -441,7 +439,7 @@ def test_a_file_that_could_not_be_read_for_a_moment_is_not_taken_for_closed(tmp_
     spool.add("b.pcap", pcap(TUESDAY))
     with spool.open("a.pcap", pcap(MONDAY)):
         with monkeypatch.context() as patch:
-            patch.setattr(files, "is_being_written", fail)
+            patch.setattr(writers, "is_being_written", fail)
             spool.wait(100)
             assert spool.signed == []
         spool.wait(100)
@@ -481,10 +479,10 @@ def test_a_finished_file_that_arrives_compressed_beside_its_early_copy_holds_its
 
 
 def test_a_tap_whose_clock_is_ahead_does_not_sign_off_a_day_that_is_still_going_on(tap):
-    day = files.day_at(time.time() + 1800)  # It won't end during the test.
-    tap.now_s = start_s(day) + DAY_S + files.IDLE_S
+    day = facts.day_at(time.time() + 1800)  # It won't end during the test.
+    tap.now_s = start_s(day) + DAY_S + facts.IDLE_S
     write(tap.folder / "a.pcap", Capture(start_s(day)).data())
-    tap.wait(10 * files.IDLE_S, steps=30)
+    tap.wait(10 * facts.IDLE_S, steps=30)
     assert day in tap.link.signed and not tap.link.call(api.GetDay(day)).signed_off
     assert sum("hasn't ended" in note for note in tap.notes) == 1
 
@@ -541,13 +539,11 @@ def test_a_file_that_keeps_ending_in_a_later_day_shows_it_though_its_clock_is_ah
         assert spool.signed == [("east", MONDAY)]
 
 
-def test_a_mark_of_release_050_leaves_no_file_in_the_notes_that_nothing_makes_up_for(tmp_path):
-    log = sent_log.SentLog(notes_file.NotesFile(NotingCluster.config, None, [tmp_path]), MONDAY, print)
-    old = Ack("a.pcap", "", 10, 10, 1, False, False, {}, (MONDAY,))
+def test_a_mark_of_release_050_leaves_no_file_in_the_ledger_that_nothing_makes_up_for():
+    book, old = Book("east"), Ack("a.pcap", "", 10, 10, 1, False, False, {}, (MONDAY,))
     for ack in old, (new := replace(old, packets=20, head="ab")), replace(new, lives={MONDAY: 9}):
-        log.note_days("east", start_s(MONDAY) * 10**6, ack, anew=())
-    log.close()
-    assert log.sign_off("east", MONDAY).since == 8
+        days.note_days(book, None, ack, anew=(), is_whole=False)
+    assert days.sign_off_call(book, MONDAY).since == 8
 
 
 def test_an_early_copy_does_not_make_up_for_a_longer_one_that_the_watcher_never_saw(tap):

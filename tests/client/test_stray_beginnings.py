@@ -3,16 +3,13 @@
 # ruff: noqa: F811 (the fixtures are imported)
 
 import os
-import sqlite3
-from contextlib import closing
 
 import pytest
 
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
-from hypersum.tap.disk.files import IDLE_S
-from hypersum.tap.disk.openings import IDENTITY_DIGITS
-from hypersum.tap.state import state_folder
+from hypersum.tap.book import LIVES
+from hypersum.tap.disk.facts import IDENTITY_DIGITS, IDLE_S
 from tests.capture import forms
 from tests.client.commands import write
 from tests.client.spools import pretend_nfs
@@ -170,10 +167,8 @@ def test_a_new_file_does_not_make_up_for_a_deleted_one_with_its_filler(tap, is_t
 
 
 def delete_with_notes_of_release_070(tap):
-    tap.watcher.close()
-    (notes,) = state_folder().glob("watch-*.sqlite")
-    with closing(sqlite3.connect(notes)) as db, db:
-        db.execute("UPDATE lives SET head = substr(head, 1, ?)", [IDENTITY_DIGITS])
+    for key, files in list((book := tap.watcher.book("east")).tables[LIVES].items()):
+        book.put(LIVES, key, {name[:IDENTITY_DIGITS]: held for name, held in files.items()})
     delete_day(tap)
     tap.restart()
     tap.now_s += DAY_S

@@ -8,9 +8,9 @@ import pytest
 from hypersum.errors import HypersumError
 from hypersum.periods import start_s
 from hypersum.protocol.config import ClientConfig
-from hypersum.tap import watch
-from hypersum.tap.disk import files, writers
-from hypersum.tap.disk.files import Stamp
+from hypersum.tap import removal
+from hypersum.tap.disk import facts, writers
+from hypersum.tap.disk.facts import IDLE_S, Stamp
 from tests.capture import forms
 from tests.client.commands import Traffic, write
 from tests.client.spools import forbid, pretend_nfs
@@ -31,7 +31,7 @@ def test_a_quiet_taps_open_file_is_sent_but_neither_removed_nor_signed_off(tap):
     tap.restart(remove_sent=True)
     traffic = Traffic(MONDAY, 20)
     with tap.open("a.pcap", traffic.pcap(8)) as file:
-        tap.wait(10 * watch.IDLE_S)
+        tap.wait(10 * IDLE_S)
         assert (tap.sent, tap.names(), tap.signed) == ([("a.pcap", 8)], ["a.pcap"], [])
         file.write(traffic.pcap()[len(traffic.pcap(8)) :])
     tap.wait()
@@ -80,7 +80,7 @@ def test_a_day_is_not_signed_off_before_it_ends_nor_on_a_wrong_clocks_word(tap):
     tap.add("stray.pcap", pcap("2040-01-01"))
     tap.wait(3600)
     tap.now_s = start_s(WEDNESDAY)
-    tap.wait(watch.IDLE_S - 10)
+    tap.wait(IDLE_S - 10)
     assert tap.signed == []
     tap.wait(100)
     assert tap.signed == [("east", TUESDAY)]
@@ -127,7 +127,7 @@ def test_a_name_reused_at_the_moment_of_removal_loses_nothing(tmp_path, monkeypa
         return rename(self, target)
 
     monkeypatch.setattr(type(path), "rename", reuse_then_rename)
-    assert not files.remove_sent(path, stamp)
+    assert not removal.remove_sent(path, stamp)
     assert [kept.read_bytes() for kept in path.parent.glob("*.pcap")] == [b"new packets"]
 
 
@@ -244,7 +244,7 @@ def test_appends_go_on_while_a_closed_file_is_being_sent(tap, goes):  # noqa: F8
         appended.clear()
         tap.add("closed.pcap", pcap(MONDAY))
         tap.watcher.step()
-        tap.now_s += files.SETTLE_S
+        tap.now_s += facts.SETTLE_S
         threading.Timer(0.1, file.write, [traffic.pcap()[len(traffic.pcap(200)) :]]).start()
         while len(tap.sent) < 3:
             tap.watcher.step()

@@ -16,9 +16,9 @@ import pytest
 
 from hypersum.errors import Denied, HypersumError, OtherTap
 from hypersum.periods import DAY_S, start_s
-from hypersum.tap import notes as sent_log
-from hypersum.tap import watch
-from hypersum.tap.disk import files
+from hypersum.tap import ledger, watch
+from hypersum.tap.disk import mounts
+from hypersum.tap.disk.facts import IDLE_S
 from hypersum.tap.sender import Sender
 from hypersum.tap.sending import send
 from tests.client.commands import COMMAND, wait_for, write
@@ -89,12 +89,12 @@ def test_days_are_signed_off_while_the_notes_disk_is_full_and_noted_once_it_is_n
             return super().executemany(statement, rows)
 
         def require_room(self, statement):
-            if is_full and not statement.startswith(("SELECT", "PRAGMA")):
+            if is_full and not statement.startswith(("SELECT", "PRAGMA", "BEGIN")):
                 raise sqlite3.OperationalError("database or disk is full")
 
     is_full, connect = True, sqlite3.connect
     monkeypatch.setattr(sqlite3, "connect", lambda path, **options: connect(path, factory=Full, **options))
-    monkeypatch.setattr(sent_log, "CATCH_UP_S", 0)
+    monkeypatch.setattr(ledger, "CATCH_UP_S", 0)
     start(tap, on_note=(notes := []).append)
     assert two_days_are_sent_and_one_signed_off(tap)
     assert sum("disk is full" in note for note in notes) == 1
@@ -205,7 +205,7 @@ def test_a_link_to_a_file_that_has_been_removed_holds_nothing(tmp_path, name, ta
 def test_a_disk_that_is_no_longer_mounted_holds_the_days_that_it_may_have(tmp_path, monkeypatch, restarts):
     spool = Tap(tmp_path / "east")
     mounted = {spool.folder}
-    monkeypatch.setattr(files, "is_mounted", mounted.__contains__)
+    monkeypatch.setattr(mounts, "is_mounted", mounted.__contains__)
     spool.add("a.pcap", at_dawn(MONDAY))
     spool.add("b.pcap.part", pcap(MONDAY, 5))
     spool.wait()
@@ -239,12 +239,12 @@ def test_a_day_that_a_wrong_clock_reached_does_not_count_when_it_comes(tap, rest
     tap.add("a.pcap", pcap(MONDAY))
     tap.wait(120)
     assert (tap.names(), tap.signed) == ([], [])
-    tap.wait(2 * watch.IDLE_S)
+    tap.wait(2 * IDLE_S)
     assert tap.signed == [("east", MONDAY)]
 
 
 def test_a_volume_that_shows_the_hosts_empty_folder_holds_the_days_of_its_disk(tap, tmp_path, monkeypatch):
-    monkeypatch.setattr(files, "is_mounted", tap.folder.__eq__)
+    monkeypatch.setattr(mounts, "is_mounted", tap.folder.__eq__)
     tap.add("a.pcap", pcap(MONDAY))
     tap.add("b.pcap.part", pcap(MONDAY, 5))
     tap.wait()
@@ -271,7 +271,7 @@ def test_a_day_that_a_wrong_clock_reached_does_not_count_for_a_watcher_that_star
     tap.restart(remove_sent=True)  # Meanwhile the clock was set right, and came to the same time again.
     tap.wait(120)
     assert (tap.names(), tap.signed) == ([], [])
-    tap.wait(2 * watch.IDLE_S)
+    tap.wait(2 * IDLE_S)
     assert tap.signed == [("east", MONDAY)]
 
 
@@ -283,13 +283,13 @@ def test_a_day_that_a_wrong_clock_reached_does_not_count_for_a_watcher_that_was_
     tap.add("a.pcap", pcap(MONDAY))
     tap.wait(120)
     assert tap.signed == []
-    tap.wait(2 * watch.IDLE_S)
+    tap.wait(2 * IDLE_S)
     assert tap.signed == [("east", MONDAY)]
 
 
 @pytest.mark.usefixtures("as_if_rotated")
 def test_another_disk_with_the_same_inode_at_its_top_holds_the_days_of_the_first(tap, monkeypatch):
-    monkeypatch.setattr(files, "is_mounted", tap.folder.__eq__)
+    monkeypatch.setattr(mounts, "is_mounted", tap.folder.__eq__)
     tap.restart(remove_sent=True)
     tap.add("a.pcap", pcap(MONDAY))
     tap.wait()
@@ -306,7 +306,7 @@ def test_another_disk_with_the_same_inode_at_its_top_holds_the_days_of_the_first
 @pytest.mark.parametrize("name", [".rsync-partial/b.pcap", ".incoming/1/b.pcap"])
 def test_a_disk_that_had_only_a_copy_in_a_hidden_folder_holds_its_day(tmp_path, monkeypatch, name):
     spool, disk = Tap(tmp_path / "spool"), tmp_path / "spool/second/east"
-    monkeypatch.setattr(files, "is_mounted", (mounted := {disk}).__contains__)
+    monkeypatch.setattr(mounts, "is_mounted", (mounted := {disk}).__contains__)
     spool.add("first/east/a.pcap", pcap(MONDAY))
     write(disk / name, pcap(MONDAY, 5))
     spool.wait()
@@ -333,7 +333,7 @@ def test_a_sign_off_that_is_owed_for_a_subfolders_tap_needs_no_token_for_it(tap,
     )
     tap.restart()
     with pytest.raises(Denied) if is_revoked else nullcontext():
-        tap.wait(10 * watch.IDLE_S)
+        tap.wait(10 * IDLE_S)
         tap.add("b.pcap", pcap(WEDNESDAY, 5))
         tap.wait()
         assert tap.sent[-1] == ("b.pcap", 5) and sum(cause in note for note in tap.notes) == 1

@@ -139,6 +139,9 @@ def send(
         bool,
         typer.Option("--remove-sent", help="Remove acknowledged files. --watch keeps each writer's latest."),
     ] = False,
+    take_over: Annotated[
+        bool, typer.Option("--take-over", help="Keep no more files for other clusters' stopped watchers.")
+    ] = False,
     separate: Separate = False,
     jobs: Annotated[int, typer.Option(min=1, max=256, help="The most files to send at once.")] = 8,
     max_mbit: Annotated[
@@ -148,7 +151,7 @@ def send(
     as_json: Json = False,
 ) -> None:
     """Send captures to a cluster. Sending one again never counts it twice."""
-    from hypersum.tap import sending
+    from hypersum.tap import run, sending
     from hypersum.tap.sender import Sender
 
     def report(result: "Ack | HypersumError") -> None:
@@ -171,11 +174,13 @@ def send(
     )
     if max_mbit:
         sender.cluster.limit_uploads(max_mbit)
+    if take_over:
+        run.take_over(sender, paths or [])
     if watch and paths:
         from hypersum.cli.unblocked import unblocked_output
         from hypersum.tap.watch import Watcher
 
-        watcher = Watcher(sender, paths, remove_sent=remove_sent)
+        watcher = Watcher(sender, paths, remove_sent=remove_sent, client_file=store)
         naming = f"as the tap {tap}" if tap else "each as the tap that its folder is named for"
         with unblocked_output():
             return watcher.run(

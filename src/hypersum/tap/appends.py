@@ -25,12 +25,13 @@ from hypersum.capture.compression import codec_of
 from hypersum.capture.cursor import read_packets
 from hypersum.client.net.threads import meanwhile
 from hypersum.errors import Corrupt, InvariantError, Refused
+from hypersum.paths import real_path
 from hypersum.plan.file_runs import Runs, real_runs, runs_with
 from hypersum.plan.receipt import Ack, Parent
-from hypersum.tap.disk.files import IDLE_S, Stamp
+from hypersum.tap.disk.facts import IDLE_S, Stamp
+from hypersum.tap.disk.openings import sight_of
 from hypersum.tap.disk.writers import HEAD_BYTES, Overwritten, Past, Progress, has_any_writer
-from hypersum.tap.notes import Mark
-from hypersum.tap.unsent_files import Sight
+from hypersum.tap.file import File, Mark
 from hypersum.work.pieces import first_carry
 
 READ_BYTES = 2**19
@@ -41,7 +42,6 @@ LEAST_SHARE = 1 / 10  # Of that, however many files share a core. A smaller one 
 AHEAD_CORES = 1 / 4  # With less, other files' appends keep the cores busy while this one's is sent.
 THREAD_BYTES = 2**22  # Of content, for each thread that helps to compress it.
 APPEND_CONTENT_BYTES = 2**27  # However well it compresses.
-NO_RECORDS = zstandard.compress(b"")  # As an append, it asks whether the cluster holds its parent.
 
 
 @dataclass(frozen=True)
@@ -63,7 +63,7 @@ class Append:
 class Reading:
     """What one `cut` found. It holds from the acknowledgement of that cut's append."""
 
-    sight: Sight
+    file: File
     size: int  # As far as its writer had got.
     edges: tuple[bytes, bytes]  # Before that.
     identity: bytes  # Of the packets that were read.
@@ -119,8 +119,8 @@ class _Cut:
 class Chain:
     """It reads the file that it opened, even once a compressor has removed that."""
 
-    def __init__(self, path: Path, past: Past = Past.UNKNOWN, tap: str = "") -> None:
-        self._file, self._path, self._tap = FileIO(path), path, tap
+    def __init__(self, path: Path, past: Past = Past.UNKNOWN) -> None:
+        self._file, self._path, self._folder = FileIO(path), path, real_path(path.parent)
         self._progress = Progress(self._file.fileno(), past)
         self.inode = os.fstat(self._file.fileno()).st_ino
         self._ahead: tuple[_Cut, Reading, Future[None]] | None = None
@@ -130,10 +130,10 @@ class Chain:
         self._take_ahead()
         self._file.close()
 
-    def look(self) -> Sight:
+    def look(self) -> File:
         """Return the file as it is now, whatever has become of its name."""
         handle = Path(f"/proc/self/fd/{self._file.fileno()}")
-        return Sight.of(self._tap, self._path, Stamp.of(handle.stat()), handle)
+        return File(self._path, self._folder, stamp := Stamp.of(handle.stat()), sight_of(handle, stamp))
 
     def has_writer(self) -> bool | None:
         return has_any_writer(self._file.fileno())
@@ -192,7 +192,7 @@ class Chain:
         if codec_of(head := self._edges_at(HEAD_BYTES)[0]):
             raise Refused("it is compressed")
         cut, self.reading = self._take_ahead(), None
-        size = (sight := self.look()).stamp.size
+        size = (file := self.look()).stamp.size
         writing = self.has_writer()  # Another writer may have opened it since it was closed.
         if not (closed := closed and not writing) and writing is not False:
             if (final := self._progress.final_size(IDLE_S)) is None:
@@ -215,7 +215,7 @@ class Chain:
             if (self._edges_at(start), self._edges_at(size)) != (self._edges, seen):
                 raise Overwritten
         self.reading = Reading(
-            sight,
+            file,
             size,
             seen,
             records.position.identity,
@@ -296,7 +296,6 @@ def _joined(earlier: Ack, ack: Ack) -> Ack:
         unaddressed=dict(Counter(earlier.unaddressed) + Counter(ack.unaddressed)),
         tunnelled=dict(Counter(earlier.tunnelled) + Counter(ack.tunnelled)),
         days=tuple(sorted({*earlier.days, *ack.days})),
-        overlaps=tuple(dict.fromkeys((*earlier.overlaps, *ack.overlaps))),
         lives=earlier.lives | ack.lives,
         last_s=max(earlier.last_s, ack.last_s),
         span_s=_joined_span(earlier, ack),

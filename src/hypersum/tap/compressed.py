@@ -15,7 +15,6 @@ from typing import BinaryIO
 import zstandard
 from xxhash import xxh3_64_intdigest
 
-from hypersum.capture.compression import MAX_RATIO, codec_of
 from hypersum.client.upload.bodies import FileSource
 from hypersum.protocol.cutting import is_small
 from hypersum.protocol.uploads import TINY_BYTES
@@ -36,6 +35,8 @@ class Compressing:
 
     @contextmanager
     def __call__(self, file: BinaryIO) -> Iterator[FileSource]:
+        from hypersum.capture.compression import codec_of  # An idle watcher has no use for it.
+
         if (plain := FileSource(file)).size <= TINY_BYTES or codec_of(plain.head):
             yield plain
         else:
@@ -87,6 +88,8 @@ class Compressed(FileSource):
             offset, buffer = offset + len(part), buffer[len(part) :]
 
     def _frame(self, index: int) -> bytes:
+        from hypersum.capture.compression import MAX_RATIO
+
         if frame := self._held.get(index):
             return frame
         content = bytearray(min(FRAME_BYTES, self.state.size - index * FRAME_BYTES))

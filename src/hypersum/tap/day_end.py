@@ -5,18 +5,28 @@ Forgetting it only delays a sign-off, until the tap's next packet or by `IDLE_S`
 """
 
 from collections import Counter
-from collections.abc import Iterable
 from pathlib import Path
 
-from hypersum.periods import DAY_S, start_s
-from hypersum.tap.disk.files import IDLE_S, day_at, day_reached
+from hypersum.periods import start_s
+from hypersum.tap.disk.facts import AHEAD_S, day_at
 
 # A copier may bring the same files at each run. Once one has come so often in a day, a whole run has begun
 # in that day and ended, so the next runs bring nothing of the days before.
 COPIES_OF_NOTE = 2
 
 
+def day_reached(last_s: int, written_s: float, now_s: float) -> str | None:
+    """Return the day that a file shows its tap to have reached: its last packet's, if that time had come.
+
+    Any other packet may be a stray with a wrong time. So is one that was written before its time.
+    """
+    has_come = day_at(last_s) <= day_at(min(written_s, now_s)) and last_s <= written_s + AHEAD_S
+    return day_at(last_s) if has_come else None
+
+
 class MovingOn:
+    """What a watcher's taps have shown since it began."""
+
     def __init__(self, now_s: float) -> None:
         self.restart(now_s)
 
@@ -31,6 +41,10 @@ class MovingOn:
     def reached(self, tap: str) -> str:
         """Return the tap's latest day, or ""."""
         return self._reached.get(tap, "")
+
+    def active_s(self, tap: str) -> float:
+        """Return when the tap's latest closed file came."""
+        return max(self._began_s, self._arrived_s.get(tap, 0))
 
     def note_end(self, tap: str, head: str, last_s: int, written_s: float, now_s: float) -> None:
         """Note the day that a file's last packet shows its tap to have reached.
@@ -51,8 +65,3 @@ class MovingOn:
         self._copies[path, receipt] += day == self._today
         if self._copies[path, receipt] <= COPIES_OF_NOTE:
             self._arrived_s[tap] = max(seen_s, self._arrived_s.get(tap, seen_s))
-
-    def is_quiet(self, tap: str, day: str, unsent_s: Iterable[float], now_s: float) -> bool:
-        """`unsent_s` has when each of the tap's other files last changed."""
-        times_s = self._began_s, start_s(day) + DAY_S, self._arrived_s.get(tap, 0), *unsent_s
-        return now_s - max(times_s) >= IDLE_S

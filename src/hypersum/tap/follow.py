@@ -1,44 +1,57 @@
 """Sends a tap's open files as they grow, and knows them again once they are closed, renamed or compressed.
 
 A file is known by the identity of its first packets, never by its name. Whatever can't be shown to be just
-what was appended is left to be sent whole, which counts nothing twice. Notes only save work: a file is
+what was appended is left to be sent whole, which counts nothing twice. Marks only save work: a file is
 acknowledged once the cluster has said that it still holds the appends, since their day may have been deleted.
 """
 
 import os
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from math import inf
 from pathlib import Path
-from typing import NamedTuple, Protocol, TypeVar
+from typing import TYPE_CHECKING, Protocol, TypeVar
 
+import zstandard
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest, xxh3_128
 
 from hypersum.capture import names
 from hypersum.capture.census import SHARED_START
-from hypersum.capture.compression import Content
 from hypersum.client.net.transport import Untrusted
 from hypersum.client.upload.driver import Unfit
-from hypersum.errors import ChainEnded, Corrupt, Denied, HypersumError, PartlyCounted, Refused, Unavailable
-from hypersum.periods import DAY_S, start_s
+from hypersum.errors import (
+    ChainEnded,
+    CopiedAppend,
+    Corrupt,
+    Denied,
+    HypersumError,
+    PartlyCounted,
+    Refused,
+    Unavailable,
+)
+from hypersum.periods import DAY_S
 from hypersum.plan.receipt import Parent
-from hypersum.tap.appends import NO_RECORDS, Append, Chain
+from hypersum.tap.book import MARKS, Book
 from hypersum.tap.day_end import MovingOn
-from hypersum.tap.disk import files
-from hypersum.tap.disk.files import IDLE_S, LATE_S, RETRY_S, SETTLE_S, Stamp, day_at
+from hypersum.tap.days import note_days
+from hypersum.tap.disk.facts import IDLE_S, LATE_S, RETRY_S, SETTLE_S, Stamp, Unfinished, day_at
 from hypersum.tap.disk.listing import uncompressed_name
 from hypersum.tap.disk.writers import Overwritten, Past, is_local
-from hypersum.tap.notes import Mark, SentLog
+from hypersum.tap.file import UNSENT, Appended, File, Mark, State
 from hypersum.tap.sender import Sender
-from hypersum.tap.unsent_files import Owed
 from hypersum.tap.workers import each
+
+if TYPE_CHECKING:  # It brings the decoders, which an idle watcher has no use for.
+    from hypersum.tap.appends import Append, Chain
 
 T = TypeVar("T")
 APPEND_S = 3.0  # With a round every four seconds, this puts a packet in a snapshot within ten.
 CHECK_BYTES = 2**27  # In one step, so that checking an hour's file holds up no append.
+KEPT_MARKS = 1000  # The latest. A file needs its mark only until it is closed and compressed.
+NO_RECORDS = zstandard.compress(b"")  # As an append, it asks whether the cluster holds its parent.
 
 
 class Waiter(Protocol):
@@ -46,17 +59,12 @@ class Waiter(Protocol):
         """Do what may wait for the cluster, perhaps on another thread."""
 
 
-class Unsent(NamedTuple):
-    stamp: Stamp
-    closed: bool
-    past: Past
-
-
 @dataclass(eq=False)
 class _Track:
     path: Path
     tap: str
-    chain: Chain
+    watcher: str
+    chain: "Chain"
     due_s: float
     closed: bool = False
     is_nameless: bool = False  # It is still being written, but is no longer in the folder.
@@ -68,32 +76,34 @@ class _Track:
     doubted_s: float = 0  # When it first waited for more packets, to tell its strays.
     ended_at: int = -1  # The most packets after which the cluster has ended its chain.
     stuck_s: float = 0  # The pause before its latest fresh start.
-    unanswered: Append | None = None  # Sent again as it is, so that the cluster finds it equal.
+    unanswered: "Append | None" = None  # Sent again as it is, so that the cluster finds it equal.
     new_days: tuple[str, ...] = ()  # Of the latest append, until they are noted.
+    appended: tuple[int, Appended] | None = None  # After the time of its first packet.
 
 
 @dataclass
 class _Check:
     """Whether a closed file's content is what was appended."""
 
-    stamp: Stamp
+    file: File
     mark: Mark
     digests: Iterator[bytes]
     digest: bytes = b""
 
 
 class Following:
+    """Carries out the decision's `Append`s. It keeps each file open, whatever becomes of its name."""
+
     def __init__(
         self,
         sender: Sender,
-        log: SentLog,
+        book_of: Callable[[str], Book],
         moving: MovingOn,
-        owed: Owed,
         clock: Callable[[], float],
         wait_for: Waiter,
     ) -> None:
-        self._sender, self._log, self._moving, self._clock = sender, log, moving, clock
-        self._owed, self._wait_for = owed, wait_for
+        self._sender, self._book_of, self._moving = sender, book_of, moving
+        self._clock, self._wait_for = clock, wait_for
         self._tracks: list[_Track] = []
         self._spares: list[_Track] = []  # Of closed files that go whole, in case they leave before that.
         self._checks: dict[Path, _Check] = {}
@@ -101,10 +111,6 @@ class Following:
         self._declined: dict[Path, Stamp] = {}  # Closed files that are to be sent whole.
         self._retry_s: dict[Path, float] = {}  # Open files that can't be followed.
         self.is_busy = False  # The next step has something to do at once.
-
-    @property
-    def folders(self) -> set[Path]:
-        return {track.path.parent for track in self._tracks}
 
     @property
     def due_s(self) -> float:
@@ -120,52 +126,63 @@ class Following:
         for track in [track for track in self._spares if _is_its_file(track, path, stamp)]:
             self._drop(track)
 
-    def has(self, path: Path) -> bool:
-        """Whether this file needn't be sent whole, as far as is known."""
-        return path in self._checks or path in self._awaited or bool(self._track_of(path))
-
-    def speaks_for(self, path: Path, day: str) -> bool:
-        """Whether `holding` answers for this file."""
-        return bool((track := self._track_of(path)) and _has_begun(track, day))
-
-    def holding(self, tap: str, day: str) -> Iterator[Path]:
-        """Yield the followed files that may have packets of that tap and day that aren't acknowledged."""
-        late_s = start_s(day) + DAY_S + LATE_S
-
-        def is_past(track: _Track) -> bool:
-            chain, read = track.chain, track.chain.reading
-            if track.closed or not read or (read.cut_short and chain.latest_s < late_s):
-                return False  # Late packets may be in its writer's buffer.
-            return day < day_at(chain.latest_s) <= day_at(self._clock()) and track.read_s >= late_s
-
-        for track in (track for track in self._tracks if track.tap == tap):
-            if (_has_begun(track, day) and not is_past(track)) or (
-                track.is_nameless and not track.chain.days
-            ):
-                yield track.path
+    def unfinished(self) -> Iterator[Unfinished]:
+        """Yield the open files that have left their folder, and have yet to show of which days they are."""
+        for track in self._tracks:
+            if track.is_nameless and not track.chain.days:
+                yield Unfinished(track.path, "has left the folder, but is still open", track.tap)
 
     def hurry(self) -> None:
         """Make everything due, since the clock has been set back."""
         self._retry_s.clear()
         for track in self._tracks:
             track.due_s = track.sent_s = track.read_s = track.doubted_s = 0
+            track.appended = None
 
-    def _track_of(self, path: Path) -> _Track | None:
-        return next((track for track in self._tracks if track.path == path and not track.is_nameless), None)
+    def _mark_of(self, file: File) -> Mark | None:
+        return self._book_of(self._sender.tap_of(file.path)).tables[MARKS].get(file.sight.start)
 
-    def _mark_of(self, path: Path, stamp: Stamp) -> Mark | None:
-        start = self._log.has_marks() and files.start_of(path, stamp)
-        return self._log.mark(self._sender.tap_of(path), start) if start else None
+    def _put_mark(self, tap: str, start: bytes, mark: Mark | None) -> None:
+        (book := self._book_of(tap)).put(MARKS, start, mark)
+        if len(book.tables[MARKS]) > KEPT_MARKS:
+            book.put(MARKS, next(iter(book.tables[MARKS])), None)
+
+    def _paths(self) -> set[Path]:
+        """Return the files that needn't be sent whole, as far as is known."""
+        return {
+            *self._checks,
+            *self._awaited,
+            *(track.path for track in self._tracks if not track.is_nameless),
+        }
 
     def _drop(self, track: _Track) -> None:
         (self._spares if track in self._spares else self._tracks).remove(track)
         track.chain.close()
 
-    def step(self, unsent: Mapping[Path, Unsent]) -> Iterator[tuple[Path, Stamp, Mark]]:
-        """Yield each file at the moment when the cluster has confirmed that it holds all its packets."""
+    def step(self, wanted: Iterable[File], unsent: Mapping[Path, File]) -> Iterator[tuple[File, Mark]]:
+        """Go on with the followed files, and begin with the others that are `wanted`, of all the `unsent`.
+
+        Yield each file at the moment when the cluster has confirmed that it holds all its packets.
+        """
+        try:
+            yield from self._step(wanted, unsent)
+        finally:
+            self._note_states(unsent)
+
+    def _note_states(self, unsent: Mapping[Path, File]) -> None:
+        paths, tracks = self._paths(), {track.path: track for track in self._tracks if not track.is_nameless}
+        for path in (path for path, file in unsent.items() if path in paths or file.state is State.FOLLOWING):
+            book = self._book_of(self._sender.tap_of(path))
+            if (file := book.here.get(path)) and file.state in UNSENT:
+                # The name may be another capture's by now.
+                first_us, appended = (path in tracks and tracks[path].appended) or (0, None)
+                state = State.FOLLOWING if path in paths else State.SEEN
+                book.update(file.to(state, appended=appended if first_us == file.sight.first_us else None))
+
+    def _step(self, wanted: Iterable[File], unsent: Mapping[Path, File]) -> Iterator[tuple[File, Mark]]:
         self.is_busy = False
-        closed_files = {path: file.stamp for path, file in unsent.items() if file.closed}
-        self._checks = {p: c for p, c in self._checks.items() if closed_files.get(p) == c.stamp}
+        closed_files = {path: file.stamp for path, file in unsent.items() if not file.is_open}
+        self._checks = {p: c for p, c in self._checks.items() if closed_files.get(p) == c.file.stamp}
         self._declined = {p: stamp for p, stamp in self._declined.items() if closed_files.get(p) == stamp}
         self._retry_s = {p: at_s for p, at_s in self._retry_s.items() if p in unsent and at_s > self._clock()}
         for track in list(self._tracks):
@@ -184,19 +201,20 @@ class Following:
             self._tracks.append(track)
         self._send([track for track in self._tracks if self._clock() >= track.due_s])
         self._awaited.clear()
-        for path, file in unsent.items():
-            if not self.has(path) and path not in self._declined:
-                with suppress(OSError):  # Sending it whole will report the cause.
-                    self._meet_closed(path, file.stamp) if file.closed else self._meet_open(path, file)
+        paths = self._paths()
+        for file in (file for file in wanted if file.path not in paths and file.path not in self._declined):
+            with suppress(OSError):  # Sending it whole will report the cause.
+                self._meet_open(file) if file.is_open else self._meet_closed(file)
         yield from self._check()
 
-    def _is_still_open(self, track: _Track, unsent: Mapping[Path, Unsent]) -> bool:
+    def _is_still_open(self, track: _Track, unsent: Mapping[Path, File]) -> bool:
         inode, file, is_open = track.chain.inode, unsent.get(track.path), False
         with suppress(OSError):  # Its disk has failed, and reading it will say so.
             if not track.is_nameless and file and file.stamp.inode == inode:
-                return not file.closed or bool(track.chain.has_writer())  # It may have been opened again.
+                return file.is_open or bool(track.chain.has_writer())  # It may have been opened again.
             is_open = bool(track.chain.has_writer())
-            self._owed.note_gone(track.chain.look(), self._clock())  # No scan may have seen its packets.
+            gone = replace(track.chain.look(), watcher=track.watcher, is_open=True, begun=(0, self._clock()))
+            self._book_of(track.tap).see_away(gone, self._clock())  # No scan may have seen its packets.
         if is_open and not track.is_nameless:
             track.is_nameless = True
             if all(file.stamp.inode != inode for file in unsent.values()):
@@ -205,37 +223,39 @@ class Following:
                 )
         return is_open
 
-    def _meet_open(self, path: Path, file: Unsent) -> None:
+    def _meet_open(self, file: File) -> None:
         # Over a network, the end of a file that another machine writes can read as zeros for a while.
-        with path.open("rb", buffering=0) as opened:
-            may_follow = path not in self._retry_s and is_local(opened.fileno())
+        with file.path.open("rb", buffering=0) as opened:
+            may_follow = file.path not in self._retry_s and is_local(opened.fileno())
         if may_follow:
             # The file before it may be a day's last, whose sign-off mustn't queue behind this one's append.
-            due_s = max(_next_turn_s(self._sender.tap_of(path), self._clock()), self._clock() + SETTLE_S)
-            self._follow(path, self._mark_of(path, file.stamp), due_s, file.past)
+            turn_s = _next_turn_s(self._sender.tap_of(file.path), self._clock())
+            self._follow(file, max(turn_s, self._clock() + SETTLE_S), file.past)
 
-    def _meet_closed(self, path: Path, stamp: Stamp) -> None:
-        mark = self._mark_of(path, stamp)
+    def _meet_closed(self, file: File) -> None:
+        mark = self._mark_of(file)
         begun = (t.chain.mark.parent.start for t in self._tracks if t.chain.mark and t.closed)
         if mark and mark.parent.start in begun:
-            self._awaited.add(path)
+            self._awaited.add(file.path)
         elif mark and mark.content:
-            self._checks[path] = _Check(stamp, mark, _digests(path))
+            self._checks[file.path] = _Check(file, mark, _digests(file.path))
         else:
-            self._declined[path] = stamp
+            self._declined[file.path] = file.stamp
             if mark:
-                self._follow(path, mark, 0, Past.REUSED)
+                self._follow(file, 0, Past.REUSED)
                 self.is_busy = True
 
-    def _follow(self, path: Path, mark: Mark | None, due_s: float, past: Past) -> None:
-        tap = self._sender.tap_of(path)
-        self._tracks.append(track := _Track(path, tap, Chain(path, past, tap), due_s))
-        if mark:
+    def _follow(self, file: File, due_s: float, past: Past) -> None:
+        from hypersum.tap.appends import Chain
+
+        tap = self._sender.tap_of(file.path)
+        self._tracks.append(track := _Track(file.path, tap, file.watcher, Chain(file.path, past), due_s))
+        if mark := self._mark_of(file):
             try:
                 track.chain.resume(mark)
             except Corrupt as error:
-                self._sender.on_note(f"{path}: sending it afresh: {error}")
-                self._log.drop_mark(track.tap, mark.parent.start)
+                self._sender.on_note(f"{file.path}: sending it afresh: {error}")
+                self._put_mark(tap, mark.parent.start, None)
 
     def _send(self, due: list[_Track]) -> None:
         if not due:
@@ -272,7 +292,7 @@ class Following:
             return error
         return None
 
-    def _is_worth_sending(self, track: _Track, append: Append) -> bool:
+    def _is_worth_sending(self, track: _Track, append: "Append") -> bool:
         """A file that is too short to be continued costs a receipt each time, so those times grow apart."""
         position, now_s = append.records.position, self._clock()
         same_day = day_at(position.latest_s) == day_at(track.chain.latest_s)
@@ -296,41 +316,47 @@ class Following:
             self._sender.on_note(
                 f"{track.path}: it waits to grow or be closed, since it may be written in place"
             )
-        mark = chain.finished() or chain.mark
+        mark, book = chain.finished() or chain.mark, self._book_of(track.tap)
         # An append vouches for its earlier days too.
         if read and (ack := chain.mark.ack if chain.mark else chain.ack):
-            written_s = read.sight.stamp.modified_ns / 1e9
-            self._log.note_days(
-                track.tap,
-                read.sight.span(ack)[0],
-                ack,
-                anew=track.new_days,
-                seen=read.sight.head,
-                is_steady=read.sight.is_steady,
+            note_days(book, read.file, ack, anew=track.new_days, is_whole=False)
+            self._moving.note_end(
+                track.tap, ack.head, chain.latest_s, read.file.stamp.modified_s, self._clock()
             )
-            self._moving.note_end(track.tap, ack.head, chain.latest_s, written_s, self._clock())
         track.new_days = ()
         if mark:
-            self._log.put_mark(track.tap, mark)
+            self._put_mark(track.tap, mark.parent.start, mark)
         if track.is_stale or track.closed or (read and read.is_behind):
             self.is_busy = True
         else:
             track.read_s = read_s
             track.due_s = min(_next_turn_s(track.tap, read_s), read_s + DAY_S - (read_s - LATE_S) % DAY_S)
+        track.appended = None
+        if read and chain.days and not track.closed:
+            appended = Appended(min(chain.days), chain.latest_s, track.read_s, read.cut_short)
+            track.appended = read.file.sight.first_us, appended
         if read and read.content:
-            if not read.is_guessed:
-                self._owed.settle(read.sight)
             self._drop(track)
             self._declined.pop(track.path, None)
             if ack := mark.ack if mark else chain.ack:
+                if not read.is_guessed:
+                    begun = min((one.begun for one in book.alike(read.file)), default=(0, self._clock()))
+                    book.prove(
+                        replace(read.file, watcher=track.watcher, begun=begun, span=read.file.span_with(ack))
+                    )
                 self._sender.on_file(replace(ack, file=names.text_of(track.path)))
 
     def _on_failure(self, track: _Track, error: HypersumError | OSError) -> None:
+        if isinstance(error, CopiedAppend) and not track.closed:  # It goes again, with what follows it.
+            track.stuck_s = min(2 * track.stuck_s or APPEND_S, IDLE_S)
+            track.unanswered, track.due_s = None, self._clock() + track.stuck_s
+            return
+        track.appended = None
         if isinstance(error, ChainEnded | Overwritten):
             cause = "it has been cut or overwritten" if isinstance(error, Overwritten) else error
             self._sender.on_note(f"{track.path}: following it afresh: {cause}")
             if mark := track.chain.mark:
-                self._log.drop_mark(track.tap, mark.parent.start)
+                self._put_mark(track.tap, mark.parent.start, None)
             # A chain that gets no further than the last one may never do so. Closing the file ends the wait.
             reached = mark.parent.packets if mark else 0
             is_stuck = isinstance(error, ChainEnded) and reached <= track.ended_at
@@ -341,14 +367,16 @@ class Following:
             return
         is_stored = isinstance(error, PartlyCounted)  # Each new try would store its beginning once more.
         # Otherwise it may just be compressed.
-        if track.chain.days or is_stored or not isinstance(error, Refused):
+        if not isinstance(error, CopiedAppend) and (
+            track.chain.days or is_stored or not isinstance(error, Refused)
+        ):
             self._sender.on_note(f"{track.path}: it will be sent once it is closed: {error}")
         self._drop(track)
         self._retry_s[track.path] = inf if is_stored else self._clock() + RETRY_S
         if track.closed and (mark := track.chain.mark):
-            self._log.drop_mark(track.tap, mark.parent.start)
+            self._put_mark(track.tap, mark.parent.start, None)
 
-    def _check(self) -> Iterator[tuple[Path, Stamp, Mark]]:
+    def _check(self) -> Iterator[tuple[File, Mark]]:
         for path, check in list(self._checks.items()):
             try:
                 check.digest = check.digest or next(check.digests)
@@ -360,9 +388,9 @@ class Following:
             is_held = check.digest == check.mark.content and self.is_held(path, check.mark.parent)
             del self._checks[path]
             if is_held:
-                yield path, check.stamp, check.mark
+                yield check.file, check.mark
             else:
-                self._declined[path] = check.stamp
+                self._declined[path] = check.file.stamp
 
     def is_held(self, path: Path, parent: Parent) -> bool:
         """The cluster takes an append only if each of the file's days holds all the packets before it."""
@@ -374,7 +402,7 @@ class Following:
         except (Unavailable, Untrusted, Denied):
             raise
         except HypersumError:
-            self._log.drop_mark(tap, parent.start)
+            self._put_mark(tap, parent.start, None)
             return False
         return ack.receipt == parent.identity.hex()
 
@@ -383,12 +411,8 @@ def _is_its_file(track: _Track, path: Path, stamp: Stamp) -> bool:
     return stamp.inode == track.chain.inode or (track.closed and uncompressed_name(path) == track.path)
 
 
-def _is_among(track: _Track, unsent: Mapping[Path, Unsent]) -> bool:
+def _is_among(track: _Track, unsent: Mapping[Path, File]) -> bool:
     return any(_is_its_file(track, path, file.stamp) for path, file in unsent.items())
-
-
-def _has_begun(track: _Track, day: str) -> bool:
-    return bool(track.chain.days) and min(track.chain.days) <= day
 
 
 def _next_turn_s(tap: str, now_s: float) -> float:
@@ -398,6 +422,8 @@ def _next_turn_s(tap: str, now_s: float) -> float:
 
 def _digests(path: Path) -> Iterator[bytes]:
     """Yield an empty value at each pause, and then the digest of a file's content."""
+    from hypersum.capture.compression import Content
+
     digest, size = xxh3_128(), 0
     with path.open("rb") as file:
         for chunk in Content(file):

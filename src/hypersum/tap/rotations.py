@@ -7,20 +7,16 @@ every writer has got past a day.
 """
 
 from bisect import bisect_left, bisect_right, insort
-from collections.abc import Container, Iterable
-from itertools import islice
+from collections.abc import Iterable, Iterator, Sequence
+from heapq import nlargest
 from math import inf
 from statistics import median_low
 from typing import NamedTuple
 
-from msgspec import Struct
+from hypersum.tap.disk.facts import IDLE_S, LATE_S
+from hypersum.tap.file import SETTLED, File, State
 
-from hypersum.plan.receipt import Ack
-from hypersum.tap.disk.files import IDLE_S, LATE_S
-from hypersum.tap.notes import SentLog, Table
-from hypersum.tap.unsent_files import Beginning, Sight
-
-KEPT_SPANS = 4096  # Several rotations of hundreds of writers.
+LATEST_FILES = 4096  # Several rotations of hundreds of writers.
 LONGEST_WAIT_S = 3600  # By default a day is published after this long in any case.
 
 
@@ -36,12 +32,28 @@ class Span(NamedTuple):
         return self.first_us // 10**6
 
 
-def captures_of(beginnings: Iterable[Beginning]) -> dict[Beginning, Beginning]:
-    """Return the longest form of each, since an early copy of a capture may have a shorter head."""
-    found, longest = {}, ("", 0, "")
-    for one in sorted(beginnings, reverse=True):
-        found[one] = longest = longest if longest[:2] == one[:2] and longest[2].startswith(one[2]) else one
-    return found
+def captures_in(files: Iterable[File]) -> Iterator[list[File]]:
+    """Yield the forms of each capture, the one with the longest head first."""
+    forms = list[File]()
+    for file in sorted(files, key=lambda file: (file.sight.first_us, file.sight.head), reverse=True):
+        if forms and not forms[0].is_alike(file):
+            yield forms
+            forms = []
+        forms += [file] * bool(file.sight.first_us)
+    if forms:
+        yield forms
+
+
+def span_of(forms: Sequence[File]) -> Span:
+    """Return the time that a capture is known to cover. Until it is acknowledged, that is its beginning."""
+    sight = forms[0].sight
+    known = [file.span for file in forms if file.span] or [(sight.earliest_us, sight.earliest_us // 10**6)]
+    first_us, last_s = max(known, key=lambda span: span[1])
+    # A compressor's output is open too, but gains no packets.
+    is_open = any(
+        one.is_open and one.state is not State.LOST and not (one.sight.codec and forms[1:]) for one in forms
+    )
+    return Span(first_us, inf if is_open else last_s, sight.head)
 
 
 def _chained(spans: Iterable[Span]) -> tuple[list[Span], dict[Span, Span]]:
@@ -83,49 +95,24 @@ class Awaited(NamedTuple):
     overdue_s: float
 
 
-class _Seen(Struct, frozen=True, array_like=True):
-    last_s: int  # So far.
-    seen_s: float  # When it was first seen.
-    first_us: int = 0  # Releases up to 0.7.0 went by the first packet, even if it was a stray.
+def awaited(files: Iterable[File], end_s: int, now_s: float) -> list[Awaited]:
+    """Return a tap's writers whose files end before `end_s`, but for those that seem to have ended.
 
-
-class Rotations:
-    """The latest captures of each tap, whether or not they are still in its folder."""
-
-    def __init__(self, log: SentLog) -> None:
-        self._spans = Table(log, "spans", tuple[str, int, str], _Seen)
-
-    def note(self, sight: Sight, ack: Ack | None, now_s: float) -> None:
-        if not sight.key[1]:
-            return
-        first_us, last_s = sight.span(ack)
-        known = self._spans.get(sight.beginning) or _Seen(last_s, now_s, first_us)
-        seen = _Seen(max(known.last_s, last_s), known.seen_s, first_us) if ack else known
-        self._spans.put(sight.beginning, seen)
-        for oldest in list(islice(self._spans, max(0, len(self._spans) - KEPT_SPANS))):
-            self._spans.put(oldest, None)
-
-    def awaited(self, tap: str, end_s: int, open_keys: Container[Beginning], now_s: float) -> list[Awaited]:
-        """Return the tap's writers whose files end before `end_s`, but for those that seem to have ended.
-
-        One has ended once the others have gone on for two rotations without it, and `IDLE_S` has passed since
-        that was seen, in which a copier can bring its files too.
-        """
-        captures = captures_of(key for key in self._spans if key[0] == tap)
-        seen_s = {
-            Span(one.first_us or key[1], inf if key in open_keys else one.last_s, key[2]): one.seen_s
-            for key, one in self._spans.items()
-            if captures.get(key) == key
-        }
-        if not (behind := [span for span in _chained(seen_s)[0] if span.last_s < end_s]):
-            return []
-        usual_s = median_low(span.last_s - span.first_s for span in seen_s if span.last_s < inf)
-        # The clock may have been set back since.
-        settled = {span for span in seen_s if abs(now_s - seen_s[span]) >= IDLE_S}
-        reached_s = max((min(span.last_s, now_s) for span in settled), default=-inf)
-        found = []
-        for span in behind:
-            overdue_s = span.last_s + min(2 * max(usual_s, span.last_s - span.first_s), LONGEST_WAIT_S)
-            if span not in settled or reached_s <= overdue_s:
-                found.append(Awaited(span.last_s, overdue_s))
-        return found
+    One has ended once the others have gone on for two rotations without it, and `IDLE_S` has passed since
+    that was seen, in which a copier can bring its files too. Copies, and files sent by hand, show no writer.
+    """
+    own = (file for file in files if file.watcher and (file.span or file.state not in SETTLED))
+    latest = nlargest(LATEST_FILES, own, key=lambda file: (file.begun[0], file.sight.first_us))
+    seen_s = {span_of(forms): min(file.begun for file in forms)[1] for forms in captures_in(latest)}
+    if not (behind := [span for span in _chained(seen_s)[0] if span.last_s < end_s]):
+        return []
+    usual_s = median_low(span.last_s - span.first_s for span in seen_s if span.last_s < inf)
+    # The clock may have been set back since.
+    settled = {span for span in seen_s if abs(now_s - seen_s[span]) >= IDLE_S}
+    reached_s = max((min(span.last_s, now_s) for span in settled), default=-inf)
+    found = []
+    for span in behind:
+        overdue_s = span.last_s + min(2 * max(usual_s, span.last_s - span.first_s), LONGEST_WAIT_S)
+        if span not in settled or reached_s <= overdue_s:
+            found.append(Awaited(span.last_s, overdue_s))
+    return found

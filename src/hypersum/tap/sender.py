@@ -6,7 +6,7 @@ import stat
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cache
 from io import FileIO
 from pathlib import Path
@@ -24,8 +24,7 @@ from hypersum.errors import Denied, DiskFull, HypersumError, OtherTap, Refused, 
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol import api
 from hypersum.protocol.cutting import is_small
-from hypersum.tap.disk import files as tapfiles
-from hypersum.tap.disk.files import Stamp
+from hypersum.tap.disk.facts import Stamp
 from hypersum.tap.disk.writers import State
 from hypersum.tap.pipes import Pipes
 from hypersum.tap.workers import each
@@ -86,6 +85,20 @@ class Sender:
         require_tap_name(self.tap)
         self._has_doubted_tap = False
         self._unfit: dict[Path, tuple[object, api.AskForRoom, str]] = {}
+
+    def heedless(self, on_failure: Callable[[OSError], None]) -> "Sender":
+        """Return one that goes on when its reports' disk is full or their reader has gone."""
+
+        def guarded(report: Callable[[T], None]) -> Callable[[T], None]:
+            def try_to_report(value: T) -> None:
+                try:
+                    report(value)
+                except OSError as error:
+                    on_failure(error)
+
+            return try_to_report
+
+        return replace(self, on_file=guarded(self.on_file), on_note=guarded(self.on_note))
 
     def tap_of(self, path: Path) -> str:
         return self.tap or names.tap_of(path)
@@ -152,10 +165,6 @@ class Sender:
         with self.as_tap(call.tap) as cluster:
             cluster.sign_off(call, self.timeout_s if waits else 0)
         self.on_note(f"{call.tap} has signed off {call.day}")
-
-    def set_aside_if_holed(self, outcome: Outcome) -> None:
-        if outcome.stamp and (note := tapfiles.set_aside_if_holed(outcome.path, outcome.stamp)):
-            self.on_note(note)
 
     def _upload_tiny(self, paths: Sequence[Path], tap: str) -> dict[Path, Outcome]:
         """Return the outcomes of those that are acknowledged."""

@@ -1,8 +1,159 @@
-"""The folder in which this user's commands keep what must outlast them."""
+"""The state folder, in which a user's watchers keep their ledgers and know of each other.
 
+cluster-C-D            Empty. D is a digest of the cluster C's authority, or token and addresses
+ledger-C-T.sqlite      The ledger of the tap whose name has the digest T
+ledger-C-T.holds       A second copy of what holds its sign-offs
+watcher-C-W.json       The `Claim` of the watcher W
+watcher-W.lock         Locked while that runs
+"""
+
+import fcntl
+import hashlib
 import os
+import socket
+import struct
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
+
+import msgspec
+
+from hypersum import paths
+from hypersum.protocol.config import ClientConfig
+from hypersum.store import durable
+
+_MACHINE_ID = Path("/etc/machine-id")
+_FLOCK = struct.Struct("hhqqi4x")  # `struct flock`. With a length of 0, it is of the whole file.
 
 
 def state_folder() -> Path:
+    """Return the folder in which this user's commands keep what must outlast them."""
     return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "hypersum"
+
+
+def digest_of(value: object) -> str:
+    """Return a short name for a value."""
+    return hashlib.sha256(repr(value).encode()).hexdigest()[:16]
+
+
+def host_digest() -> str:
+    """Return a name for this machine, which may share its home folder with others."""
+    machine = b""
+    with suppress(OSError):
+        machine = _MACHINE_ID.read_bytes()
+    return digest_of((machine, socket.gethostname()))
+
+
+def digests_of(config: ClientConfig) -> tuple[str, str]:
+    """Return two names of a cluster. Either outlasts the replacement of the other."""
+    return digest_of(config.ca_certificate), digest_of((config.token, sorted(config.addresses)))
+
+
+def cluster_of(config: ClientConfig) -> str:
+    """Return the name under which this folder knows a cluster. A watcher needs it while that is down, too."""
+    for digest in digests_of(config):
+        with suppress(OSError):  # Reading a ledger will say so.
+            for path in sorted(paths.listed(state_folder(), f"cluster-*-{digest}")):
+                return path.name.split("-")[1]
+    return digests_of(config)[0]
+
+
+def ledger_path(cluster: str, tap: str) -> Path:
+    """Return where a tap's ledger is, or will be."""
+    return state_folder() / f"ledger-{cluster}-{digest_of(tap)}.sqlite"
+
+
+def has_ledger(cluster: str, tap: str) -> bool:
+    """Return whether a watcher may have begun a ledger for the tap."""
+    with suppress(OSError):  # Opening it says why.
+        return any(paths.exists(ledger_path(cluster, tap).with_suffix(one)) for one in (".sqlite", ".holds"))
+    return True
+
+
+def is_running(watcher: str) -> bool:
+    """Return whether a watcher may be running. Asking takes no lock, so it can't mislead another who asks."""
+    try:
+        with (state_folder() / f"watcher-{watcher}.lock").open("rb") as file:
+            answer = fcntl.fcntl(file, fcntl.F_OFD_GETLK, _FLOCK.pack(fcntl.F_WRLCK, 0, 0, 0, 0))
+    except OSError as error:
+        return not isinstance(error, paths.ABSENT)
+    return bool(_FLOCK.unpack(answer)[0] != fcntl.F_UNLCK)
+
+
+class Claim(msgspec.Struct, frozen=True):
+    """A watcher's word that its cluster is to get these folders' files. It stands while that is stopped."""
+
+    folders: frozenset[bytes] = frozenset([b"/"])  # Real paths. One that can't be read may have any.
+    client_file: bytes = b""
+    taps: frozenset[str] = frozenset()
+
+    @property
+    def paths(self) -> list[Path]:
+        return [Path(os.fsdecode(folder)) for folder in self.folders]
+
+    def has(self, folder: Path) -> bool:
+        """Whether a real folder is, or lies in, one of them."""
+        return any(map(folder.is_relative_to, self.paths))
+
+
+def claims() -> Iterator[tuple[str, str, Claim]]:
+    """Yield each watcher's cluster, name and claim. Raises OSError if the folder can't be listed."""
+    for path in paths.listed(state_folder(), "watcher-*-*.json"):
+        _, cluster, watcher = path.stem.split("-", 2)
+        try:
+            yield cluster, watcher, msgspec.json.decode(path.read_bytes(), type=Claim)
+        except (OSError, ValueError) as error:
+            if not isinstance(error, paths.ABSENT):
+                yield cluster, watcher, Claim()
+
+
+def withdraw(cluster: str, watcher: str) -> None:
+    """Remove the claim of a watcher that has stopped."""
+    for name in f"watcher-{cluster}-{watcher}.json", f"watcher-{watcher}.lock":
+        (state_folder() / name).unlink(missing_ok=True)
+
+
+class Presence:
+    """Shows other processes that a watcher runs, and what it claims."""
+
+    def __init__(
+        self, config: ClientConfig, tap: str | None, folders: list[Path], client_file: Path | None
+    ) -> None:
+        self.cluster, self._config = cluster_of(config), config
+        self.watcher = digest_of((host_digest(), self.cluster, tap, sorted(map(bytes, folders))))
+        own_file = bytes(client_file.absolute()) if client_file else b""
+        self.claim, self._is_written = Claim(frozenset(map(bytes, folders)), own_file), False
+        self._lock: int | None = None
+        with suppress(OSError):
+            for cluster, watcher, claim in list(claims()):
+                # A container gets another name each time it is made. A client file may be a new cluster's.
+                is_same = cluster == self.cluster and all(map(self.claim.has, claim.paths))
+                is_replaced = cluster != self.cluster and own_file and claim.client_file == own_file
+                if watcher == self.watcher:
+                    self.claim = msgspec.structs.replace(self.claim, taps=claim.taps)
+                elif (is_same or is_replaced) and not is_running(watcher):
+                    withdraw(cluster, watcher)
+        self.extend((), ())
+
+    def extend(self, folders: Iterable[Path], taps: Iterable[str]) -> None:
+        """Claim more. If that can't be written, as on a full disk, the next call tries again."""
+        linked = {bytes(folder) for folder in folders if not self.claim.has(folder)}
+        claim = Claim(self.claim.folders | linked, self.claim.client_file, self.claim.taps | set(taps))
+        if self._is_written and claim == self.claim:
+            return
+        self.claim, self._is_written = claim, False
+        with suppress(OSError):  # Writing a ledger will say so.
+            durable.make_folder(folder := state_folder())
+            if self._lock is None:
+                self._lock = os.open(folder / f"watcher-{self.watcher}.lock", os.O_RDWR | os.O_CREAT, 0o600)
+                fcntl.fcntl(self._lock, fcntl.F_OFD_SETLK, _FLOCK.pack(fcntl.F_RDLCK, 0, 0, 0, 0))
+            for digest in digests_of(self._config):
+                (folder / f"cluster-{self.cluster}-{digest}").touch()
+            with durable.writing(folder / f"watcher-{self.cluster}-{self.watcher}.json", 0o600) as file:
+                file.write(msgspec.json.encode(claim))
+            self._is_written = True
+
+    def close(self) -> None:
+        if self._lock is not None:
+            os.close(self._lock)
+        self._lock, self._is_written = None, False

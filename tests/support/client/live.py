@@ -8,7 +8,7 @@ import pytest
 from hypersum.client.cluster import Cluster
 from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.protocol import api
-from hypersum.tap import appends, follow
+from hypersum.tap import follow
 from hypersum.tap.sender import Sender
 from hypersum.tap.state import state_folder
 from hypersum.tap.watch import Watcher
@@ -31,7 +31,7 @@ class Link(Cluster):
         if self.before:
             raise self.before
         ack = super().upload(tap, name, body, **options)
-        if body != appends.NO_RECORDS:  # That only asks for a confirmation.
+        if body != follow.NO_RECORDS:  # That only asks for a confirmation.
             self.sent.append((name, options["parent"].packets if options.get("parent") else 0, ack.packets))
         if failure := self.after:
             self.after = None

@@ -3,7 +3,7 @@
 import pytest
 
 from hypersum.periods import start_s
-from hypersum.tap.disk.files import IDLE_S
+from hypersum.tap.disk.facts import IDLE_S
 from hypersum.tap.sender import Sender
 from hypersum.tap.watch import Watcher
 from tests.support.client.live import Capture

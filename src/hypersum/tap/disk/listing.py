@@ -5,19 +5,18 @@ so that reading it refuses it aloud: a damaged capture must not pass for somebod
 that can't be listed is kept for the same reason.
 """
 
-# ruff: noqa: PTH112, PTH114 (unlike pathlib's, these tests don't raise in a forbidden folder)
-
 import errno
 import os
 import re
 import select
 import stat
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
 
+from hypersum import paths as asking
 from hypersum.capture.formats import MAX_SNIFF_BYTES, format_of, is_text
 from hypersum.errors import NotFound, Refused
 
@@ -45,8 +44,10 @@ _OTHER = re.compile(
 _UTF16 = (b"\xff\xfe", b"\xfe\xff")
 
 DANGLING = "a link to nothing"
+READ_ANYWAY = "a link to a file that is read anyway"
 
 Place = tuple[str, int, int]
+Entries = Callable[[Path], Iterable[Path]]  # Lists a folder.
 
 
 def place_of(path: Path) -> Place:
@@ -61,7 +62,9 @@ def place_of(path: Path) -> Place:
         return os.fspath(path), 0, 0
 
 
-def find_captures(paths: Iterable[str | os.PathLike[str]]) -> tuple[list[Path], list[tuple[Path, str]]]:
+def find_captures(
+    paths: Iterable[str | os.PathLike[str]], entries: Entries = lambda folder: folder.iterdir()
+) -> tuple[list[Path], list[tuple[Path, str]]]:
     """Return the files to read, and those skipped with their reasons. `-` passes through."""
     captures: dict[Path, None] = {}
     skipped: list[tuple[Path, str]] = []
@@ -71,53 +74,70 @@ def find_captures(paths: Iterable[str | os.PathLike[str]]) -> tuple[list[Path], 
     waiting = deque((path, True) for path in sorted(map(Path, paths), key=_is_link_to_folder))
     while waiting:
         path, is_named = waiting.popleft()
-        if is_named and path != Path("-") and _is_missing(path):
+        if is_named and path != Path("-") and is_missing(path):
             raise NotFound(f"{path}: no such file or folder")
-        for found, reason in _walk(path, folders) if os.path.isdir(path) else [(path, None)]:
+        for found, reason in _walk(path, folders, entries) if is_folder(path) else [(path, None)]:
             if reason:
                 skipped.append((found, reason))
             elif found != path and _is_link_to_folder(found):
                 waiting.append((found, False))
             else:
                 captures[found] = None
-                if found != path and os.path.islink(found):
+                if found != path and is_link(found):
                     links.append(found)
-    real = {place_of(path) for path in captures if not os.path.islink(path)} if links else set()
+    real = {place_of(path) for path in captures if not is_link(path)} if links else set()
     for link in links:
         if place_of(link) in real:
             captures.pop(link, None)
-            skipped.append((link, "a link to a file that is read anyway"))
+            skipped.append((link, READ_ANYWAY))
     return list(captures), [(path, reason) for path, reason in skipped if path not in captures]
 
 
 def _is_link_to_folder(path: Path) -> bool:
-    return os.path.islink(path) and os.path.isdir(path)
+    return is_link(path) and is_folder(path)
 
 
-def _is_missing(path: Path) -> bool:
-    try:
-        return not path.exists()
-    except OSError:
-        return False  # Reading it will say why.
+# What can't be asked about is no folder, no link and not missing. So it is kept, and reading it says why.
 
 
-def _walk(folder: Path, seen: set[Place]) -> Iterator[tuple[Path, str | None]]:
+def is_folder(path: Path) -> bool:
+    """Whether it is known to be a folder, or a link to one."""
+    with suppress(OSError):
+        return asking.is_dir(path)
+    return False
+
+
+def is_link(path: Path) -> bool:
+    """Whether it is known to be a symbolic link."""
+    with suppress(OSError):
+        return asking.is_link(path)
+    return False
+
+
+def is_missing(path: Path) -> bool:
+    """Whether it is known that nothing is there."""
+    with suppress(OSError):
+        return not asking.exists(path)
+    return False
+
+
+def _walk(folder: Path, seen: set[Place], entries: Entries) -> Iterator[tuple[Path, str | None]]:
     """Links to folders are yielded, and not entered."""
     if (real := place_of(folder)) in seen:  # Links may form a loop.
-        if os.path.islink(folder):
+        if is_link(folder):
             yield folder, "a link to a folder that is read anyway"
         return
     seen.add(real)
     try:
-        paths = sorted(folder.iterdir())
+        paths = sorted(entries(folder))
     except FileNotFoundError:
         return
     except OSError:
         yield folder, None
         return
     for path in paths:
-        if os.path.isdir(path) and not path.name.startswith(".") and path.name != "lost+found":
-            yield from [(path, None)] if os.path.islink(path) else _walk(path, seen)
+        if is_folder(path) and not path.name.startswith(".") and path.name != "lost+found":
+            yield from [(path, None)] if is_link(path) else _walk(path, seen, entries)
         else:
             yield path, reason_to_skip(path)
 
@@ -132,7 +152,7 @@ def reason_to_skip(path: Path) -> str | None:
         if not stat.S_ISREG(path.stat().st_mode):
             return "not a regular file"
     except OSError as error:
-        is_broken = error.errno in (errno.ENOENT, errno.ELOOP) and os.path.islink(path)
+        is_broken = error.errno in (errno.ENOENT, errno.ELOOP) and is_link(path)
         return DANGLING if is_broken else None
     name = _COMPRESSED.sub("", path.name)
     if _CAPTURE.search(name) or _ARCHIVE.search(name):
@@ -160,9 +180,9 @@ def is_named_as_a_file(path: Path) -> bool:
 
 def skipped_files(entry: Path, *, deep: bool) -> Iterator[Path]:
     """Yield a skipped entry, or the files in it if it is a hidden folder that can be listed."""
-    if _PAST.fullmatch(entry.name) or os.path.islink(entry):
+    if _PAST.fullmatch(entry.name) or is_link(entry):
         return
-    if not os.path.isdir(entry):
+    if not is_folder(entry):
         yield entry
         return
     try:
@@ -171,7 +191,7 @@ def skipped_files(entry: Path, *, deep: bool) -> Iterator[Path]:
         yield entry
         return
     for path in paths:
-        if deep or not os.path.isdir(path):
+        if deep or not is_folder(path):
             yield from skipped_files(path, deep=deep)
 
 

@@ -1,58 +1,65 @@
-"""What a file's first packets say of it: which capture it is, and which days it may have packets of.
+"""Reads what a file's packets say of it: which capture it is, and which days it may have packets of.
 
-A recorder may begin each file with the same filler, which has no time or a wrong one. That decides neither.
-The decoders are imported late, since a `send` without `--done` has no use for them.
+The decoders are imported late, since an idle watcher and a `send` without `--done` have no use for them.
 """
 
+import os
 from collections import Counter
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
-from typing import NamedTuple
+from typing import BinaryIO
+
+from msgspec.structs import replace
 
 from hypersum.capture.census import SHARED_START, WINDOW_PACKETS, HourCount
 from hypersum.errors import HypersumError
 from hypersum.periods import DAY_S, day_of
 from hypersum.plan.strays import stray_hours
-from hypersum.tap.disk.files import LATE_S, Stamp
+from hypersum.tap.disk.facts import LATE_S, Opening, Sight, Stamp
 
-IDENTITY_DIGITS = 32
-
-
-class Opening(NamedTuple):
-    """The times of a file's first packets, as far as any of the day before could follow them.
-
-    One may be a stray with a wrong time, so it rests on a hundred at least, and names the strays' days apart.
-    """
-
-    first_s: int
-    earliest_s: int
-    is_complete: bool  # A packet has come that is too late for that.
-    stray_days: frozenset[str]
-    cut_short: bool = True
+ROOM = bytes(2048)  # More zeros than a usual packet can end with.
 
 
-def opening_of(path: Path, stamp: Stamp) -> Opening | None:
-    """Return None if no packet can be read."""
-    with suppress(OSError):  # It may pass, so it isn't cached.
-        return _opening_of(path, stamp)
-    return None
+def sight_of(path: Path, stamp: Stamp) -> Sight:
+    """Read a file's beginning and end. Raises OSError, so that an unreadable one can't pass for empty."""
+    from hypersum.capture.compression import MAGIC_BYTES, codec_of
+    from hypersum.capture.pieces import identities
+
+    with path.open("rb") as file:
+        codec, start = codec_of(os.pread(file.fileno(), MAGIC_BYTES, 0)), b""
+        sight = _first_packets(file)
+        with suppress(HypersumError):
+            file.seek(0)
+            start = identities(file, None, last=True, after=[SHARED_START])[0]
+        file.seek(0)
+        return replace(
+            sight,
+            codec=codec.name if codec else "",
+            start=start,
+            opening=_opening(file),
+            has_room=os.pread(file.fileno(), len(ROOM), max(0, stamp.size - len(ROOM))) == ROOM,
+            length=0 if codec else stamp.size,
+        )
 
 
 @lru_cache(maxsize=1024)
-def _opening_of(path: Path, _: Stamp) -> Opening | None:
-    import numpy as np
+def opening_of(path: Path, _: Stamp) -> Opening | None:
+    """Return None if no packet can be read. Raises OSError."""
+    with path.open("rb") as file:
+        return _opening(file)
 
+
+def _opening(file: BinaryIO) -> Opening | None:
     from hypersum.capture.cursor import Cursor
     from hypersum.capture.window import UNTIMED
 
     opening, packets = None, Counter[int]()
-    with suppress(HypersumError), path.open("rb") as file:
+    with suppress(HypersumError):
         cursor = Cursor(file, None, last=True)
         while cursor.step((SHARED_START if opening.is_complete else WINDOW_PACKETS) if opening else 1):
             seconds = cursor.window.seconds[: len(cursor.window)]
-            seconds, counts = np.unique(seconds[seconds != UNTIMED], return_counts=True)
-            packets.update(dict(zip(seconds.tolist(), counts.tolist(), strict=True)))
+            packets.update(seconds[seconds != UNTIMED].tolist())
             opening = _opening_with(packets) if packets else None
             if opening and opening.is_complete and cursor.window.packets >= SHARED_START:
                 break
@@ -71,26 +78,14 @@ def _opening_with(packets: Counter[int]) -> Opening:
     return Opening(own[0], min(own), is_complete, frozenset(map(day_of, strays)))
 
 
-class FirstPackets(NamedTuple):
-    """What a capture is known by. Packets with no time, or of second 0 as in reserved room, don't count."""
-
-    first_us: int = 0
-    # The identity after the first packet, since two threads may begin in one microsecond. That may be a
-    # filler, so those after the second, after the first jump in time and after a hundred more follow.
-    # A head thus grows with its file, and begins with each of its earlier forms.
-    head: str = ""
-    earliest_us: int = 0  # Of the first packet and the one after that jump.
-    is_steady: bool = False  # Each has a time, and none jumps. So the first is no filler.
-
-
-def first_packets(path: Path) -> FirstPackets:
+def _first_packets(file: BinaryIO) -> Sight:
     import numpy as np
 
     from hypersum.capture.cursor import Column, Cursor, describe
     from hypersum.capture.records import DETAIL
 
-    found, details = FirstPackets(), np.empty(1, DETAIL)
-    with suppress(HypersumError, OSError), path.open("rb") as file:
+    found, details = Sight(), np.empty(1, DETAIL)
+    with suppress(HypersumError):
         cursor, last_s, end = Cursor(file, None, last=True), 0, WINDOW_PACKETS
         count, has_jumped = 0, False
         while (window := cursor.window).packets < end and cursor.step(1, details):
@@ -102,24 +97,44 @@ def first_packets(path: Path) -> FirstPackets:
                 continue
             time_us = int(describe(cursor.records.data, details)[Column.TIME_US][0])
             if count == 1:
-                found, end = FirstPackets(time_us, "", time_us), window.packets + SHARED_START
+                found, end = Sight(first_us=time_us, earliest_us=time_us), window.packets + SHARED_START
                 cursor.records.may_grow = True  # A half-written packet would make it another capture.
             elif jumps:
-                found, has_jumped = found._replace(earliest_us=min(found.first_us, time_us)), True
+                found, has_jumped = replace(found, earliest_us=min(found.first_us, time_us)), True
             is_steady = count == window.packets > 1 and not has_jumped
-            found = found._replace(head=found.head + window.position.identity.hex(), is_steady=is_steady)
+            found = replace(found, head=found.head + window.position.identity.hex(), is_steady=is_steady)
     return found
 
 
-def forms_of(head: str) -> list[str]:
-    """Return the heads that a capture has had as it grew, from this one back to the empty one."""
-    return [head[:digits] for digits in range(len(head), -1, -IDENTITY_DIGITS)]
+def length_of(path: Path, stamp: Stamp) -> int:
+    """Return the length of a compressed file's content, or 0 if it has changed or can't all be decoded."""
+    from hypersum.capture.compression import Content
+
+    with suppress(HypersumError, OSError), path.open("rb") as file:
+        length = sum(map(len, content := Content(file)))
+        if not content.cut_short and Stamp.of(os.fstat(file.fileno())) == stamp:
+            return length
+    return 0
 
 
-def may_be_one(head: str, other: str) -> bool:
-    """Return whether two heads can be one capture's. An empty one is unknown."""
-    return head.startswith(other) or other.startswith(head)
+def last_time_s(path: Path, stamp: Stamp) -> int | None:
+    """Return the second of a file's last packet, unless the file has changed. This reads all of it."""
+    from hypersum.capture.cursor import Cursor
+    from hypersum.capture.window import UNTIMED
+
+    with suppress(HypersumError, OSError), path.open("rb") as file:
+        cursor = Cursor(file, None, last=True)
+        while cursor.step(WINDOW_PACKETS):
+            pass
+        if cursor.window.latest_s != UNTIMED and Stamp.of(os.fstat(file.fileno())) == stamp:
+            return cursor.window.latest_s
+    return None
 
 
-def share_only_a_filler(head: str, other: str) -> bool:
-    return head[:IDENTITY_DIGITS] == other[:IDENTITY_DIGITS] and not may_be_one(head, other)
+def is_compressed_copy(compressed: Path, of: Path) -> bool:
+    """Return whether one file decompresses to exactly the other's bytes."""
+    from hypersum.capture.compression import Content
+
+    with suppress(HypersumError, OSError), compressed.open("rb") as packed, of.open("rb") as plain:
+        return all(plain.read(len(chunk)) == bytes(chunk) for chunk in Content(packed)) and not plain.read(1)
+    return False

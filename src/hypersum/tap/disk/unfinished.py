@@ -6,16 +6,15 @@ import stat
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from dataclasses import dataclass
 from pathlib import Path
 
 from hypersum.paths import real_path
-from hypersum.periods import DAY_S, start_s
-from hypersum.tap.disk import files
-from hypersum.tap.disk.files import IDLE_S, LATE_S, Stamp
+from hypersum.tap.disk import writers
+from hypersum.tap.disk.facts import IDLE_S, Stamp, Unfinished
 from hypersum.tap.disk.listing import (
     DANGLING,
     is_like_a_capture,
+    is_link,
     is_named_as_a_file,
     reason_to_skip,
     skipped_files,
@@ -23,44 +22,6 @@ from hypersum.tap.disk.listing import (
 from hypersum.tap.disk.openings import opening_of
 
 VANISHED = "has just been renamed or removed: let the copying end"
-
-
-@dataclass(frozen=True)
-class Unfinished:
-    """A file or folder whose packets may not all be acknowledged."""
-
-    path: Path
-    reason: str
-    tap: str | None  # None for a folder that can't be listed, which may hold any tap's files.
-    stamp: Stamp | None = None
-    abandoned: bool = False  # It won't grow, so it has no packets from after its last change.
-
-    def holds(self, tap: str, day: str, now_s: float) -> bool:
-        """Return whether it may have packets of that tap and day, or may yet get some."""
-        if self.tap not in (None, tap):
-            return False
-        if self.stamp is None:
-            return True
-        opening, end_s = opening_of(self.path, self.stamp), start_s(day) + DAY_S
-        if self.abandoned:
-            # Its packets may come from another clock than its time, and a copy may have reset that.
-            written_s = self.stamp.modified_ns / 1e9
-            if not opening:
-                written_s = max(written_s, self.stamp.changed_ns / 1e9)
-            if (opening.first_s if opening else 0) <= written_s < start_s(day):
-                return False
-        if not opening or opening.earliest_s < end_s or day in opening.stray_days:
-            return True
-        if self.abandoned or opening.is_complete or opening.first_s >= end_s + LATE_S:
-            return False
-        return opening.cut_short or now_s < end_s + LATE_S  # Late packets may be in its writer's buffer.
-
-    def day_reached(self, now_s: float) -> str | None:
-        """Judge it by its opening, as one that lies in one day."""
-        if self.abandoned or not self.stamp or not (opening := opening_of(self.path, self.stamp)):
-            return None
-        day_s = opening.earliest_s - opening.earliest_s % DAY_S
-        return files.day_reached(day_s, self.stamp.modified_ns / 1e9, now_s)
 
 
 def survey(
@@ -89,7 +50,7 @@ def skipped_captures(
 ) -> Iterator[Unfinished]:
     """Yield what may be a capture on its way to a name that is sent. `deep` is for folders in hidden ones."""
     for entry in entries:
-        if os.path.islink(entry) and reason_to_skip(entry) == DANGLING:  # noqa: PTH114
+        if is_link(entry) and reason_to_skip(entry) == DANGLING:
             with suppress(OSError):  # It has just gone.
                 yield from _judge_dangling(entry, tap_of(entry))
         for path in skipped_files(entry, deep=deep):
@@ -126,11 +87,11 @@ def _judge(path: Path, tap: str | None) -> Unfinished | None:
         return None
     writing = None
     with suppress(PermissionError):
-        writing = files.is_being_written(path)
+        writing = writers.is_being_written(path)
     if is_capture:
         closed = writing is False
         reason = "is an unfinished copy: complete or remove it" if closed else "is still being copied"
-        return Unfinished(path, reason, tap, Stamp.of(status), abandoned=closed)
+        return Unfinished(path, reason, tap, stamp := Stamp.of(status), opening_of(path, stamp), closed)
     # All of a capture may still be in its writer's buffer.
     may_be_open = writing or (writing is None and time.time() - status.st_ctime < IDLE_S)
     if may_be_open and not _is_own_output(status):

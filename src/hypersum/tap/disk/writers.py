@@ -110,6 +110,12 @@ def has_any_writer(descriptor: int) -> bool | None:
     return None if writing is False and _is_exported(descriptor) else writing
 
 
+def is_being_written(path: Path) -> bool | None:
+    """The same, for a path."""
+    with path.open("rb", buffering=0) as file:
+        return has_any_writer(file.fileno())
+
+
 def _is_exported(descriptor: int) -> bool:
     folders = nfs.SERVER.folders()
     return bool(folders) and any(

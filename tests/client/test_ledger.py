@@ -1,24 +1,24 @@
 """What holds a sign-off outlasts a new authority, an upgrade, a shared home folder and damage."""
 
 import fcntl
-import hashlib
 import os
+import shutil
 import socket
-import sqlite3
-from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from hypersum.periods import DAY_S, start_s
-from hypersum.tap import notes_file
-from hypersum.tap.disk import files
-from hypersum.tap.disk.files import IDLE_S
+from hypersum.tap.book import DAYS
+from hypersum.tap.disk import mounts
+from hypersum.tap.disk.facts import IDLE_S
+from hypersum.tap.ledger import Ledger
 from hypersum.tap.state import state_folder
 from tests.support.client.live import Capture
 from tests.support.client.notes import LOST, damage
 from tests.support.client.watcher import MONDAY, TUESDAY, WEDNESDAY, Tap, pcap
+from tests.support.permissions import unreadable
 
 
 def tap_that_knows_monday(tmp_path, *, lacks_a_file=True):
@@ -51,7 +51,7 @@ def require_held_until_the_file_is_back(tap, *, sends_again):
 
 
 def own_notes():
-    [path] = state_folder().glob("*.sqlite")
+    [path] = state_folder().glob("ledger-*.sqlite")
     return path
 
 
@@ -71,19 +71,6 @@ def test_a_token_and_then_the_authority_may_be_replaced_and_put_back(tmp_path):
     assert own_notes()
 
 
-@pytest.mark.parametrize("is_replaced", [False, True])
-def test_the_notes_of_earlier_releases_are_taken_over(tmp_path, is_replaced):
-    tap = tap_that_knows_monday(tmp_path)
-    with closing(sqlite3.connect(own_notes())) as db, db:
-        db.execute("DELETE FROM entries WHERE kind = 'owner'")
-    own_notes().with_suffix(".holds").unlink()
-    identity = repr((tap.config.ca_certificate, None, [str(tap.folder)])).encode()
-    own_notes().rename(state_folder() / f"watch-{hashlib.sha256(identity).hexdigest()[:16]}.sqlite")
-    if is_replaced:
-        tap.config = replace(tap.config, ca_certificate="a new authority")
-    require_held_until_the_file_is_back(tap, sends_again=is_replaced)
-
-
 @pytest.mark.parametrize("name", ["east", "west"])
 def test_other_folders_take_only_the_holds_of_their_own_tap(tmp_path, name):
     tap_that_knows_monday(tmp_path)
@@ -100,13 +87,14 @@ def test_a_container_that_gets_another_host_name_keeps_its_notes(tmp_path, monke
     require_held_until_the_file_is_back(tap, sends_again=False)
 
 
-def test_two_hosts_with_one_home_folder_and_the_same_options_have_their_own_notes(tmp_path, monkeypatch):
+def test_two_hosts_with_one_home_folder_and_the_same_paths_leave_other_taps_alone(tmp_path, monkeypatch):
     tap = tap_that_knows_monday(tmp_path)
     before = (first := own_notes()).read_bytes()
     with monkeypatch.context() as patch:
         patch.setattr(socket, "gethostname", lambda: "second")
         tap.folder.rename(away := tmp_path / "the first host's")
         second = Tap(tap.folder)
+        second.restart(tap="west")
         second.add("found.pcap", LOST)
         second.wait()
         second.watcher.close()
@@ -116,17 +104,33 @@ def test_two_hosts_with_one_home_folder_and_the_same_options_have_their_own_note
     require_held_until_the_file_is_back(tap, sends_again=False)
 
 
-def test_the_notes_need_no_shared_memory_and_a_second_watcher_leaves_them_alone(tmp_path, monkeypatch):
-    monkeypatch.setattr(notes_file, "LOCK_WAIT_S", 0)
+def test_the_ledger_needs_no_shared_memory_and_two_watchers_of_one_folder_share_it(tmp_path):
     tap = tap_that_knows_monday(tmp_path)
     tap.restart()
     tap.wait()
     assert not list(state_folder().glob("*-shm"))
     first, tap.watcher = tap.watcher, None
-    assert not signs_monday_off(tap) and sum("locked" in note for note in tap.notes) == 1
-    first.close()
+    require_held_until_the_file_is_back(tap, sends_again=False)
+    first.step()
+    assert not first.book("east").away
+
+
+def test_a_ledger_that_cannot_be_read_holds_every_day_and_no_file(tmp_path):
+    tap = tap_that_knows_monday(tmp_path, lacks_a_file=False)
+    with unreadable(state_folder()):
+        assert not signs_monday_off(tap) and ("z.pcap", 20) in tap.sent
+        assert any("no day is signed off" in note for note in tap.notes)
     tap.wait(100)
-    tap.sent.clear()
+    assert tap.signed == [("east", MONDAY)]
+
+
+def test_a_ledger_that_is_removed_under_a_running_watcher_is_written_again(tmp_path):
+    tap = tap_that_knows_monday(tmp_path)
+    tap.restart()
+    tap.wait()
+    shutil.rmtree(state_folder())
+    tap.add("c.pcap", pcap(TUESDAY, 7))
+    tap.wait()
     require_held_until_the_file_is_back(tap, sends_again=False)
 
 
@@ -140,8 +144,7 @@ def test_damaged_notes_are_named_and_replaced_and_lose_no_hold(tmp_path, kept_by
         require_held_until_the_file_is_back(tap, sends_again=True)
     assert signs_monday_off(tap) and sum(path.name in note for note in tap.notes) == 1
     tap.watcher.close()
-    with closing(sqlite3.connect(path)) as db:
-        assert db.execute("SELECT day FROM days WHERE signed").fetchall() == [(MONDAY,)]
+    assert Ledger(path).book.tables[DAYS] == {MONDAY: True, TUESDAY: False}
 
 
 def test_if_both_copies_are_damaged_the_days_so_far_are_left_to_the_operator(tmp_path):
@@ -159,11 +162,11 @@ def test_if_both_copies_are_damaged_the_days_so_far_are_left_to_the_operator(tmp
 
 def test_a_disk_whose_id_is_its_device_number_is_known_by_its_uuid(tmp_path, monkeypatch):
     """So it is on XFS, whose disks also all have the same inode at their top."""
-    monkeypatch.setattr(files, "is_mounted", tmp_path.__eq__)
+    monkeypatch.setattr(mounts, "is_mounted", tmp_path.__eq__)
     monkeypatch.setattr(os, "statvfs", lambda _: SimpleNamespace(f_fsid=tmp_path.stat().st_dev))
     monkeypatch.setattr(fcntl, "ioctl", lambda *_: bytes(64) + uuid + bytes(32))
     uuid = b"a" * 16
-    disk, noted_by_060 = files.Disk.at(tmp_path), files.Disk(tmp_path, files.numbers_of(tmp_path))
+    disk, noted_by_060 = mounts.Disk.at(tmp_path), mounts.Disk(tmp_path, mounts.numbers_of(tmp_path))
     assert disk.is_there([]) and noted_by_060.is_there([])
     uuid = b"b" * 16
     assert not disk.is_there([])

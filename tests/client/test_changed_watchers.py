@@ -1,23 +1,23 @@
 """What holds a sign-off outlasts any change of a watcher's folders or `--tap`, until its file is back."""
 
 import gzip
-import json
 import os
 import shutil
 import sqlite3
+import threading
 from contextlib import closing, contextmanager
 from functools import partial
 from types import SimpleNamespace
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
 from hypersum.periods import DAY_S, start_s
-from hypersum.tap import unsent_files
-from hypersum.tap.disk import files
-from hypersum.tap.disk.files import IDLE_S
+from hypersum.tap import book, ledger, neighbours
+from hypersum.tap.disk import mounts
+from hypersum.tap.disk.facts import IDLE_S
 from hypersum.tap.sender import Sender
+from hypersum.tap.sending import send
 from hypersum.tap.state import state_folder
 from hypersum.tap.watch import Watcher
 from tests.client.commands import Traffic
@@ -25,14 +25,6 @@ from tests.client.spools import NotingCluster
 from tests.support.client.lost_files import capture_at
 from tests.support.client.notes import LOST, damage
 from tests.support.client.watcher import MONDAY, TUESDAY, WEDNESDAY, Tap
-
-
-def still_open(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-def open_case(value, reason):
-    return pytest.param(value, marks=still_open(reason))
 
 
 class Site(Tap):
@@ -83,7 +75,7 @@ class Site(Tap):
 
 @pytest.fixture
 def site(tmp_path, monkeypatch):
-    monkeypatch.setattr(unsent_files, "KEPT_CAPTURES", 0)  # As after weeks.
+    monkeypatch.setattr(book, "KEPT_REMOVED", 0)  # As after weeks.
     site = Site(tmp_path / "spool")
     yield site
     site.watcher.close()
@@ -202,12 +194,9 @@ def test_a_hold_is_found_through_a_link_in_a_watched_folder(site):
     site.require_held_until_it_is_back("north")
 
 
-@pytest.mark.parametrize("is_upgrade", [False, True])
-def test_a_link_of_another_name_holds_the_day_under_both_names(site, is_upgrade):
+def test_a_link_of_another_name_holds_the_day_under_both_names(site):
     site.watch("east")
     site.lose_a_file()
-    if is_upgrade:
-        rewrite_notes_as_release_070(site)
     (site.folder / "north").symlink_to(site.folder / "east")
     site.watch("north")
     assert not site.signs_off("north") and not site.signed
@@ -222,16 +211,6 @@ def test_a_subfolder_that_is_renamed_under_a_running_watcher_keeps_its_hold(site
     site.require_held_until_it_is_back("north")
 
 
-def test_a_hold_with_a_relative_path_is_found_from_the_folder_above(site):
-    (site.folder / "east/a.pcap").unlink()
-    site.watch("east")
-    site.lose_a_file()
-    rewrite_notes_as_release_070(site)
-    site.watch("east")
-    site.watch(".")
-    site.require_held_until_it_is_back()
-
-
 def test_a_folder_that_is_away_holds_no_watcher_that_has_run_beside_it(site):
     site.watch("west")
     site.watch("east")
@@ -242,47 +221,16 @@ def test_a_folder_that_is_away_holds_no_watcher_that_has_run_beside_it(site):
 
 
 def test_a_missing_disk_holds_its_folder_under_any_name(site, monkeypatch):
-    monkeypatch.setattr(files, "is_mounted", (site.folder / "east").__eq__)
+    monkeypatch.setattr(mounts, "is_mounted", (site.folder / "east").__eq__)
     site.watch("east")
     with monkeypatch.context() as patch:
-        patch.setattr(files, "is_mounted", lambda _: False)
+        patch.setattr(mounts, "is_mounted", lambda _: False)
         site.watch("east", tap="north")
         assert not site.signs_off("north") and "mounted again" in site.notes[-1]
     assert site.signs_off("north")
 
 
-def rewrite_notes_as_release_070(site):
-    """It stored a debt's path as that was typed, here in `east`, and one digest for all the folders."""
-    site.watcher.close()
-    for path in state_folder().glob("watch-*.sqlite"):
-        path.with_suffix(".holds").unlink()
-        with closing(sqlite3.connect(path)) as db, db:
-            db.execute("DELETE FROM entries WHERE kind NOT IN ('owner', 'debts')")
-            for kind, key, value in db.execute("SELECT * FROM entries").fetchall():
-                (fields := json.loads(value)).pop("places", None)
-                for debt in fields.values() if kind == "debts" else ():
-                    debt["path"] = b"b.pcap"
-                    for later in "real_folder", "folder_identity", "taps":
-                        debt.pop(later, None)
-                db.execute("REPLACE INTO entries VALUES (?, ?, ?)", (kind, key, msgspec.json.encode(fields)))
-
-
-@pytest.mark.parametrize("names", ["east", "east west"])
-def test_a_hold_with_a_relative_path_stays_with_its_own_tap_after_an_upgrade(site, monkeypatch, names):
-    (site.folder / "east/a.pcap").unlink()
-    site.watch("east")
-    site.lose_a_file()
-    rewrite_notes_as_release_070(site)
-    monkeypatch.chdir(site.folder / "west")
-    site.watch("west")
-    site.wait(3 * IDLE_S)
-    assert site.signed == [("west", MONDAY)]
-    site.watch(*names.split())
-    site.require_held_until_it_is_back()
-
-
-@pytest.mark.parametrize("is_upgrade", [False, True])
-def test_a_file_that_is_back_holds_no_other_watcher_of_its_tap(site, monkeypatch, is_upgrade):
+def test_a_file_that_is_back_holds_no_other_watcher_of_its_tap(site, monkeypatch):
     def watch_from(name):
         monkeypatch.chdir(site.folder / name)
         site.watch(name, tap="both")
@@ -290,15 +238,12 @@ def test_a_file_that_is_back_holds_no_other_watcher_of_its_tap(site, monkeypatch
     (site.folder / "east/a.pcap").unlink()
     watch_from("east")
     site.lose_a_file()
-    if is_upgrade:
-        rewrite_notes_as_release_070(site)
     watch_from("west")
     watch_from("east")
     site.require_held_until_it_is_back("both")
-    site.signed = []
     watch_from("west")
-    site.wait(3 * IDLE_S)
-    assert site.signed == [("both", MONDAY)], site.notes[-1]
+    site.home = "west"
+    assert site.signs_off("both"), site.notes[-1]
 
 
 def test_a_subfolder_that_is_replaced_under_a_running_watcher_keeps_its_hold(site):
@@ -341,18 +286,65 @@ def test_an_unsent_file_in_an_abandoned_folder_holds_its_taps_next_watcher(site)
     assert site.signs_off("both")
 
 
-def test_a_reboot_makes_no_watcher_wait_for_the_files_of_another_of_its_tap(site):
+def other_watcher_steps(site):
+    other = Watcher(Sender(site, "both"), [site.folder / "east"], clock=lambda: site.now_s)
+    for _ in range(4):
+        other.step()
+        site.now_s += 1
+    return closing(other)
+
+
+def test_after_a_reboot_a_watcher_waits_for_another_of_its_tap_only_until_that_has_sent_its_files(site):
     site.watch("west", tap="both")
     leave_unsent(site)
     site.add("west/late.pcap", capture_at(TUESDAY, 1))
     site.now_s += 3600
     site.watch("west", tap="both")
-    site.wait()
-    with closing(Watcher(Sender(site, "both"), [site.folder / "east"])):
+    assert not site.signs_off("both")
+    with other_watcher_steps(site):
         assert site.signs_off("both")
 
 
-@still_open("T708: it takes no debt whose file is there")
+def test_a_running_watchers_unsent_file_holds_its_taps_other_watcher(site):
+    site.watch("west", tap="both")
+    site.home, site.up = "west", False
+    site.add("east/b.pcap", LOST)
+    with other_watcher_steps(site):
+        site.up = True
+        assert not site.signs_off("both") and "b.pcap, which is another watcher's" in site.notes[-1]
+
+
+@pytest.mark.parametrize("seen", [24, 20_000])
+def test_an_early_copy_does_not_pay_for_a_file_that_grew_after_its_watcher_stopped(site, seen):
+    site.watch("east", tap="both")
+    with site.open("east/b.pcap", LOST[:seen]) as file:
+        site.wait()
+        site.watch("west", tap="both")
+        site.home = "west"
+        assert not site.signs_off("both")
+        file.write(LOST[seen:])
+    assert not site.signs_off("both")
+    site.add("west/early.pcap", LOST[:30_000])
+    assert not site.signs_off("both") and "b.pcap is unsent in a folder that is not" in site.notes[-1]
+    assert not send(Sender(site, "both"), [site.folder / "east/b.pcap"]).failures
+    assert site.signs_off("both")
+
+
+def test_a_stopped_watchers_folder_that_hangs_holds_the_day_but_no_file(site, monkeypatch):
+    def hanging(path, **options):
+        if str(path).startswith(str(site.folder / "east")):
+            answers.wait()
+        return stat(path, **options)
+
+    leave_unsent(site)
+    answers, stat = threading.Event(), os.stat
+    monkeypatch.setattr(neighbours, "LOOK_S", 0.01)
+    monkeypatch.setattr(os, "stat", hanging)
+    site.watch("west", tap="both")
+    assert not site.signs_off("both") and site.sent[-1] == (f"{site.second}.pcap", 600)
+    answers.set()
+
+
 def test_a_tap_that_goes_back_to_its_earlier_folder_is_held_by_the_others_unsent_file(site):
     site.watch("west", tap="both")
     leave_unsent(site)
@@ -362,7 +354,6 @@ def test_a_tap_that_goes_back_to_its_earlier_folder_is_held_by_the_others_unsent
     assert site.signs_off("both")
 
 
-@still_open("T702: at its first start it had no such tap")
 @pytest.mark.parametrize("restarts", [False, True])
 def test_an_abandoned_file_holds_its_tap_in_a_subfolder_that_is_made_late(site, restarts):
     site.watch("east")
@@ -380,17 +371,18 @@ def test_an_abandoned_file_holds_its_tap_in_a_subfolder_that_is_made_late(site, 
     assert site.signs_off()
 
 
-def test_no_watcher_waits_for_anothers_files_that_were_compressed_while_both_were_stopped(site):
+def test_so_it_is_if_those_were_compressed_while_both_were_stopped(site):
     site.watch("west", tap="both")
     leave_unsent(site)
     (site.folder / "east/b.pcap").unlink()
     site.add("east/b.pcap.gz", gzip.compress(LOST))
     site.watch("west", tap="both")
-    with closing(Watcher(Sender(site, "both"), [site.folder / "east"])):
+    assert not site.signs_off("both")
+    with other_watcher_steps(site):
         assert site.signs_off("both")
 
 
-@pytest.mark.parametrize("restarts", [open_case(False, "J651: other notes are read only at a start"), True])
+@pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("to_another_disk", [False, True])
 def test_a_folder_that_is_moved_to_a_running_watcher_brings_its_holds(site, to_another_disk, restarts):
     site.watch("west")
@@ -430,7 +422,7 @@ def test_another_clusters_watcher_of_an_open_file_holds_no_day(site, other_stops
         assert site.signed == [("east", MONDAY)], site.notes
 
 
-@pytest.mark.parametrize("is_new", [False, open_case(True, "T722: it holds every day up to the start")])
+@pytest.mark.parametrize("is_new", [False, True])
 def test_a_retired_watchers_file_holds_no_day_after_it_was_closed(site, is_new):
     if not is_new:
         site.watch("west", tap="both")
@@ -455,7 +447,7 @@ def west_with_an_open_file(site):
         yield
 
 
-@pytest.mark.parametrize("restarts", [False, open_case(True, "T723: a start looks at every debt's folder")])
+@pytest.mark.parametrize("restarts", [False, True])
 def test_a_watcher_touches_no_other_taps_folder_since_that_may_hang(site, monkeypatch, restarts):
     def noting(call, path, *more, **options):
         touched.append(str(path))
@@ -471,11 +463,11 @@ def test_a_watcher_touches_no_other_taps_folder_since_that_may_hang(site, monkey
         assert site.signs_off() and not [one for one in touched if one.startswith(str(site.folder / "west"))]
 
 
-@pytest.mark.parametrize("restarts", [False, open_case(True, "T725: a start takes them for one folder")])
+@pytest.mark.parametrize("restarts", [False, True])
 def test_the_roots_of_two_file_servers_are_two_folders(site, monkeypatch, restarts):
-    numbers_of, roots = files.numbers_of, (site.folder / "east", site.folder / "west")
+    numbers_of, roots = mounts.numbers_of, (site.folder / "east", site.folder / "west")
     monkeypatch.setattr(os, "statvfs", lambda _: SimpleNamespace(f_fsid=0))
-    monkeypatch.setattr(files, "numbers_of", lambda path: "0:1" if path in roots else numbers_of(path))
+    monkeypatch.setattr(mounts, "numbers_of", lambda path: "0:1" if path in roots else numbers_of(path))
     site.watch("east")
     with west_with_an_open_file(site):
         if restarts:
@@ -483,13 +475,15 @@ def test_the_roots_of_two_file_servers_are_two_folders(site, monkeypatch, restar
         assert site.signs_off()
 
 
-@still_open("T726: they pass for a running watcher's")
-def test_a_stopped_watchers_notes_hold_their_tap_while_another_watcher_reads_them(site):
-    before = set(state_folder().glob("watch-*.sqlite"))
+@pytest.mark.parametrize("statement", ["BEGIN", "BEGIN EXCLUSIVE"])
+def test_a_stopped_watchers_file_holds_its_tap_while_another_process_uses_the_ledger(
+    site, monkeypatch, statement
+):
+    monkeypatch.setattr(ledger, "LOCK_WAIT_S", 0)
     leave_unsent(site)
-    [notes] = set(state_folder().glob("watch-*.sqlite")) - before
-    with closing(sqlite3.connect(notes)) as reader:
-        reader.execute("PRAGMA locking_mode = EXCLUSIVE")
-        reader.execute("SELECT * FROM entries").fetchall()
+    with closing(sqlite3.connect(site.watcher.ledgers["both"].path, isolation_level=None)) as reader:
+        reader.execute(statement)
+        reader.execute("SELECT * FROM rows").fetchall()
         site.watch("west", tap="both")
-    assert not site.signs_off("both")
+        assert not site.signs_off("both") and site.sent[-1] == (f"{site.second}.pcap", 600)
+    assert not site.signs_off("both") and any("b.pcap is unsent" in note for note in site.notes)

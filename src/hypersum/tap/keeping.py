@@ -1,0 +1,84 @@
+"""Which acknowledged files a watcher keeps, because their writer may not have finished with them.
+
+A file goes only after its writer has begun another. That no process has it open is not enough: a file server
+opens a file for each write, and its writer may be silent for any time in between.
+"""
+
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from math import inf
+from pathlib import Path
+
+from hypersum.capture.sample import US
+from hypersum.periods import DAY_S
+from hypersum.tap.disk.facts import LATE_S
+from hypersum.tap.file import UNSENT, File, State
+from hypersum.tap.rotations import captures_in, may_be_latest, span_of
+
+CLOSING_S = 3.0  # The kernel may keep a packet from its writer for a second or two.
+SILENT_S = DAY_S  # After this long, a writer is taken to have ended, or to have moved to another folder.
+REMEMBERED_S = 7 * DAY_S  # That a closed file has grown.
+# A full spool loses packets too, so only the latest files stay on that account.
+ROOM_SHARE, MOST_FILES = 1 / 10, 1000
+
+
+def latest_files(files: Sequence[File], now_s: float) -> set[Path]:
+    """Return those of a tap's files that may be their writers' latest.
+
+    A file in another of the tap's folders may be the writer's next, as with a folder for each date, or a new
+    writer's first. So it counts as the next only for a file that has been still for `SILENT_S`.
+    """
+    folders = defaultdict[Path, list[File]](list)
+    for file in files:
+        folders[file.folder].append(file)
+    in_folders = (file for group in folders.values() if len(folders) > 1 for file in _latest_in(group))
+    recent = (file for file in in_folders if now_s - file.stamp.modified_s < SILENT_S)
+    return {file.path for file in (*_latest_in(files), *recent)}
+
+
+def _latest_in(files: Sequence[File]) -> Iterator[File]:
+    """A capture is known by its first packet, so a compressed or renamed copy is no new beginning."""
+    spans = {span_of(forms): forms for forms in captures_in(files)}
+    latest = may_be_latest(spans)
+    # Until a closed file has been acknowledged its end is unknown, and with it how many writers there are.
+    unknown_s = min((span.first_s for span, forms in spans.items() if all(map(_is_next, forms))), default=inf)
+    for span, forms in spans.items():
+        if span in latest or unknown_s + LATE_S < span.last_s:
+            yield from forms
+    # After a clock was set back, the current capture has earlier times than others. Unless one is known to be
+    # open, it is the one that came last.
+    if spans and all(span.last_s < inf for span in spans):
+        yield from max(spans.values(), key=lambda forms: (forms[0].begun[0], forms[0].stamp.modified_ns))
+    # A file without a packet has only its own time, which is its closing if a packet made its writer rotate.
+    empty = [file for file in files if not file.sight.head]
+    begun_s = max((span.first_s + CLOSING_S for span in spans), default=-inf)
+    newest_s = max((file.stamp.modified_s for file in empty), default=-inf)
+    yield from (file for file in empty if file.stamp.modified_s > max(begun_s, newest_s - CLOSING_S))
+
+
+def _is_next(file: File) -> bool:
+    """Return whether it is about to be sent. One that has failed must not keep the spool from emptying."""
+    return file.state in UNSENT and not (file.is_open or file.retry_s)
+
+
+def before_pauses(files: Collection[File], room: Mapping[Path, tuple[int, int]], now_s: float) -> set[Path]:
+    """Return the latest files after whose last packet there is a pause, and then another file.
+
+    Where closed files grow, as under a file server, that may be a second writer's first. A busy writer's
+    files have no pause between them, and a quiet one's are small, so keeping these takes little room.
+    """
+    beginnings = defaultdict[Path, list[int]](list)
+    for first_us, folder in sorted((span_of([file]).first_us, file.folder) for file in files):
+        beginnings[folder].append(first_us)
+    kept, taken = set[Path](), Counter[int]()
+    for file in sorted(files, key=lambda file: file.stamp.modified_ns, reverse=True):
+        if file.state is State.ACKNOWLEDGED and file.span and now_s - file.stamp.modified_s < SILENT_S:
+            (first_us, last_s), others = file.span, beginnings[file.folder]
+            at = bisect_left(others, max(first_us + 1, (last_s - LATE_S) * US))
+            disk, free = room.get(file.folder, (0, 0))
+            has_room = len(kept) < MOST_FILES and taken[disk] + file.stamp.size <= ROOM_SHARE * free
+            if has_room and at < len(others) and others[at] // US > last_s + LATE_S:
+                taken[disk] += file.stamp.size
+                kept.add(file.path)
+    return kept

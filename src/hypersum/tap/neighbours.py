@@ -1,0 +1,176 @@
+"""What other ledgers and watchers on this host mean for a tap.
+
+A lost file belongs to its tap, and all the tap's watchers share one ledger, so most need nothing from here.
+What remains is a folder whose tap or cluster has changed, a watcher that has stopped, and a folder that feeds
+two clusters. Another watcher's folder may hang, so it is only ever looked at from another thread.
+"""
+
+import os
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import Future, wait
+from contextlib import suppress
+from functools import cache, partial
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from hypersum import paths
+from hypersum.client.net.threads import meanwhile
+from hypersum.tap import state
+from hypersum.tap.book import DISKS, FILES, NOTES, UNREAD, Book
+from hypersum.tap.disk import writers
+from hypersum.tap.disk.facts import IDLE_S, Stamp
+from hypersum.tap.disk.openings import sight_of
+from hypersum.tap.file import File, State
+from hypersum.tap.ledger import Ledger, Row, holds_of, read_holds
+
+LOOK_S = 1.0  # How long a step waits for another watcher's folder.
+
+
+class Holds(NamedTuple):
+    """What holds sign-offs in another ledger, or in an earlier release's notes."""
+
+    name: str
+    rows: list[Row]
+    is_of_cluster: bool
+    is_of_tap: bool
+
+
+def other_ledgers(cluster: str, tap: str, today: str) -> Iterator[Holds]:
+    """Yield the holds of all ledgers but this one. Raises OSError if they can't be listed."""
+    own = state.ledger_path(cluster, tap)
+    for path in {one.with_suffix(".sqlite") for one in paths.listed(own.parent, "ledger-*-*.*")} - {own}:
+        _, other_cluster, other_tap = path.stem.split("-", 2)
+        is_of_tap = own.stem.endswith(other_tap)
+        try:
+            rows = read_holds(path)
+        except (OSError, ValueError):
+            is_whole = (ledger := Ledger(path)).is_current
+            rows = holds_of(ledger.book) + [(NOTES, UNREAD, today)] * (is_of_tap and not is_whole)
+        yield Holds(path.stem, rows, other_cluster == cluster, is_of_tap)
+
+
+def take_holds(book: Book, others: Iterable[Holds], is_own: Callable[[Path], bool], *, is_new: bool) -> None:
+    """Copy into a book, once each, the holds that its tap shares with other ledgers.
+
+    Those are of files in a folder that is now this tap's, which `is_own` says of a real path. If a folder of
+    another tap has gone when this tap `is_new`, nothing shows whether it has become this one's. So its files
+    hold this tap's days too, until they come back or the operator signs those off.
+    """
+    is_running, is_gone = cache(state.is_running), cache(_may_be_gone)
+    for other in others:
+        is_same, is_related = other.is_of_cluster and other.is_of_tap, False
+        for table, key, value in other.rows:
+            name = repr(key)
+            if table == FILES:
+                name = f"{value.stamp.inode} {value.sight.first_us}"
+                is_idle = value.state is State.LOST or not is_running(value.watcher)
+                may_have_moved = is_new and other.is_of_cluster
+                is_taken = is_idle and (
+                    is_same or is_own(value.folder) or (may_have_moved and is_gone(value.folder))
+                )
+                is_related |= is_taken
+            else:  # The disks that aren't this watcher's are passed over later.
+                is_taken = is_same or (is_new and (table == DISKS or is_related or other.is_of_tap))
+            if is_taken and (note := f"taken {other.name} {name}") not in book.tables[NOTES]:
+                book.put(NOTES, note, "yes")
+                _take(book, table, key, value)
+    book.settle()
+
+
+def _take(book: Book, table: str, key: object, value: File | str) -> None:
+    if isinstance(value, str):
+        book.put(table, key, max(value, book.tables[table].get(key, "")))
+    elif key not in book.files and not any(
+        book.is_here(one) and one.continues(value) for one in book.alike(value)
+    ):
+        refusal = value.refusal and replace(value.refusal, turn=book.next_turn())
+        lost = value.to(value.state, refusal=refusal, appended=None, begun=(0, value.begun[1]))
+        book.put(FILES, key, lost)
+
+
+def _may_be_gone(folder: Path) -> bool:
+    asked = meanwhile(partial(paths.is_dir, folder))
+    return not (wait([asked], LOOK_S).done and not asked.exception() and asked.result())
+
+
+class Abandoned:
+    """Finds out what has become of the owed files of a tap's stopped watchers."""
+
+    def __init__(self, book: Book, watcher: str) -> None:
+        self._book, self._watcher = book, watcher
+        self._look: Future[list[tuple[File, File | None, float]]] | None = None
+
+    def look(self, now_s: float) -> None:
+        """Each is lost, unless it is still open or its folder doesn't answer. Meanwhile it holds."""
+        if not self._look:
+            is_stopped = cache(lambda other: other == self._watcher or not state.is_running(other))
+            files = [
+                one
+                for one in self._book.away.values()
+                if one.state is not State.LOST and is_stopped(one.watcher)
+            ]
+            if not files:
+                return
+            self._look = meanwhile(lambda: [found for file in files for found in _look_at(file, now_s)])
+            wait([self._look], LOOK_S)
+        if self._look.done():
+            found, self._look = self._look.result(), None
+            for file, now, last_s in found:
+                if self._book.away.get(file.key) == file:
+                    self._book.abandon(file, now, last_s)
+
+
+def _look_at(file: File, now_s: float) -> Iterator[tuple[File, File | None, float]]:
+    """Yield it with what has its name now, and the last time at which it can have been written."""
+    path = file.folder / file.path.name
+    with suppress(OSError):
+        if not (status := paths.stat_of(path)):
+            folder = paths.stat_of(file.folder)
+            yield file, None, min(now_s, max(folder.st_mtime, file.stamp.modified_s)) if folder else now_s
+        elif (writing := writers.is_being_written(path)) is False or (
+            writing is None and now_s - status.st_mtime >= IDLE_S
+        ):
+            stamp = Stamp.of(status)
+            yield file, File(path, file.folder, stamp, sight_of(path, stamp), watcher=file.watcher), now_s
+
+
+class OtherClusters:
+    """Knows which files the watchers of other clusters have yet to send."""
+
+    def __init__(self, cluster: str, on_note: Callable[[str], None]) -> None:
+        self._cluster, self._note_once, self._ledgers = cluster, cache(on_note), dict[Path, Ledger]()
+
+    def wanted(self, files: Mapping[Path, File]) -> set[Path]:
+        """Return those of the acknowledged files that must stay for them."""
+        sent, wanted = [file for file in files.values() if file.state is State.ACKNOWLEDGED], set[Path]()
+        try:
+            for cluster, watcher, claim in state.claims() if sent else ():
+                has = cache(claim.has)
+                if cluster != self._cluster and (claimed := [file for file in sent if has(file.folder)]):
+                    books = list(self._books_of(cluster))
+                    if unsent := {file.path for file in claimed if not any(_has(one, file) for one in books)}:
+                        wanted |= unsent
+                        self._explain(watcher, claim)
+        except OSError as error:
+            self._note_once(f"nothing is removed, since another cluster's watcher may need it: {error}")
+            return set(files)
+        return wanted
+
+    def _books_of(self, cluster: str) -> Iterator[Book]:
+        for path in paths.listed(state.state_folder(), f"ledger-{cluster}-*.sqlite"):
+            if path not in self._ledgers:
+                self._ledgers[path] = Ledger(path)
+            if self._ledgers[path].read():
+                yield self._ledgers[path].book
+
+    def _explain(self, watcher: str, claim: state.Claim) -> None:
+        store = os.fsdecode(claim.client_file) or "another cluster"
+        text = f"files are kept until the watcher for {store} has sent them"
+        stopped = ". It has stopped: start it, or give --take-over if it has ended for good"
+        self._note_once(text if state.is_running(watcher) else text + stopped)
+
+
+def _has(book: Book, file: File) -> bool:
+    return bool((theirs := book.files.get(file.key)) and theirs.state is State.ACKNOWLEDGED)

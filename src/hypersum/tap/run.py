@@ -1,0 +1,143 @@
+"""The driver that carries out `decide`'s effects, for `send` and `send --watch` alike.
+
+It tells each tap's book what it finds and what the cluster answers, and decides nothing itself. `sending.py`
+runs it over the given files once, and `watch.py` over folders for ever.
+"""
+
+from collections.abc import Callable, Iterable, Sequence
+from functools import cache
+from pathlib import Path
+from typing import TYPE_CHECKING, TypeVar
+
+from msgspec.structs import replace
+
+from hypersum.errors import Copy, Refused
+from hypersum.paths import real_path
+from hypersum.plan.receipt import Ack, Parent
+from hypersum.tap import removal, state
+from hypersum.tap.book import Book
+from hypersum.tap.decide import Effect, Facts, Policy, Remove, decide
+from hypersum.tap.disk.facts import RETRY_S, Stamp, Unfinished
+from hypersum.tap.disk.openings import length_of
+from hypersum.tap.file import NEVER_S, File, State
+from hypersum.tap.sender import Outcome, Sender
+
+if TYPE_CHECKING:
+    from hypersum.tap.neighbours import OtherClusters
+
+E = TypeVar("E")
+
+
+def only(kind: type[E], effects: Iterable[Effect]) -> list[E]:
+    """Return the effects of one kind."""
+    return [effect for effect in effects if isinstance(effect, kind)]
+
+
+def measured(book: Book, file: File) -> File:
+    """Return a closed, compressed file with its content's length, if another form of it makes that matter."""
+    if not file.sight.codec or file.sight.length or file.is_open or not file.sight.first_us:
+        return file
+    others = [one for one in book.alike(file) if one.sight.length or one.stamp.inode != file.stamp.inode]
+    twins = [one.sight.length for one in others if one.is_dated_as(file)]
+    length = max(twins) if twins else length_of(file.path, file.stamp) if others else 0
+    return replace(file, sight=replace(file.sight, length=length))
+
+
+def take_over(sender: Sender, folders: Sequence[Path]) -> None:
+    """Withdraw the claims that stopped watchers of other clusters have on these paths."""
+    own, reals = state.cluster_of(sender.cluster.config), list(map(real_path, folders))
+    given = state.Claim(frozenset(map(bytes, reals)))
+    for cluster, watcher, claim in list(state.claims()):
+        overlaps = any(map(claim.has, reals)) or any(given.has(one) for one in claim.paths)
+        if cluster != own and overlaps and not state.is_running(watcher):
+            state.withdraw(cluster, watcher)
+
+
+class Driver:
+    """Has a book for each tap that it has met."""
+
+    def __init__(self, sender: Sender, policy: Policy, clock: Callable[[], float]) -> None:
+        self.sender, self.policy, self.clock = sender, policy, clock
+        self.cluster = state.cluster_of(sender.cluster.config)
+        self.books: dict[str, Book] = {}
+        self.unfinished: list[Unfinished] = []  # At the last look.
+        self.real_folder = cache(real_path)
+        self._other_clusters: OtherClusters | None = None
+
+    def book(self, tap: str) -> Book:
+        """Return a tap's book."""
+        if tap not in self.books:
+            self.books[tap] = Book(tap)
+        return self.books[tap]
+
+    def book_of(self, path: Path) -> Book:
+        """Return the book of a file's tap."""
+        return self.book(self.sender.tap_of(path))
+
+    def facts(self, book: Book) -> Facts:
+        """Return what the decision needs to know of a tap, beside its book."""
+        facts = Facts(self.unfinished)
+        if self.policy.remove_sent:
+            if not self._other_clusters:
+                from hypersum.tap.neighbours import OtherClusters
+
+                self._other_clusters = OtherClusters(self.cluster, self.sender.on_note)
+            facts.wanted = self._other_clusters.wanted(book.here)
+        return facts
+
+    def decide(self, *taps: str) -> list[Effect]:
+        """Return what is to be done now, for these taps or else for all."""
+        books = map(self.book, taps or sorted(self.books))
+        return [one for book in books for one in decide(book, self.facts(book), self.policy, self.clock())]
+
+    def put_off(self, file: File, until_s: float, **changes: object) -> None:
+        """Leave a file alone until then, or until it changes."""
+        if (book := self.book_of(file.path)).is_here(file):
+            book.update(replace(book.here[file.path], retry_s=until_s, **changes))
+
+    def on_outcome(self, file: File, outcome: Outcome, at_s: float) -> None:
+        """Note the cluster's answer to a `Send`, and report it."""
+        book, result = self.book_of(file.path), outcome.result
+        if isinstance(result, Copy) and file.is_open:  # It is judged again once it has grown or is closed.
+            return self.put_off(file, NEVER_S)
+        if isinstance(result, Ack):
+            if outcome.was_open:
+                self.put_off(file, NEVER_S, is_open=True, ack=result)
+            elif outcome.stamp == file.stamp:
+                self.acknowledge(file, result, at_s)
+        elif not isinstance(result, Refused):
+            self.put_off(file, self.clock() + RETRY_S)
+        elif outcome.stamp in (None, file.stamp):  # Otherwise it was another content that was judged.
+            book.acknowledge(file, State.COPY) if isinstance(result, Copy) else book.refuse(file)
+            if self.policy.remove_sent and (note := removal.set_aside_if_holed(file.path, file.stamp)):
+                self.sender.on_note(note)
+        self.sender.on_file(result)
+
+    def acknowledge(self, file: File, ack: Ack, at_s: float, parent: Parent | None = None) -> None:
+        """Note that the cluster held all of a closed file at that time."""
+        book = self.book_of(file.path)
+        book.acknowledge(
+            self.as_sent(book, file, ack), ack=ack, parent=parent, confirmed_s=at_s, span=file.span_with(ack)
+        )
+
+    def as_sent(self, book: Book, file: File, ack: Ack) -> File:
+        """Return the record with what other forms it can stand for."""
+        if ack.cut_short and file.sight.codec and not length_of(file.path, file.stamp):
+            return replace(
+                file, sight=replace(file.sight, is_broken=True)
+            )  # A compressor left it unfinished.
+        return measured(book, file)
+
+    def remove(self, effect: Remove) -> bool:
+        """Return whether the file is gone. Raises HypersumError if it can't be removed."""
+        file, book = effect.file, self.book_of(effect.file.path)
+        if not removal.remove_sent(
+            file.path, file.stamp, confirmed=effect.is_confirmed, on_holed=self.on_holed
+        ):
+            return False
+        book.leave(file)
+        return True
+
+    def on_holed(self, path: Path, stamp: Stamp) -> None:
+        """Note that all the bytes of a file with a hole have been sent in another."""
+        self.book_of(path).prove(File(path, self.real_folder(path.parent), stamp))

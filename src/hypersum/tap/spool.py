@@ -1,0 +1,253 @@
+"""A watcher's folders and its taps' ledgers: each scan tells the books what has come, changed and gone."""
+
+import shutil
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
+from functools import cache, partial
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from hypersum.capture.names import tap_in
+from hypersum.paths import real_path
+from hypersum.tap import neighbours, old_notes, state
+from hypersum.tap.book import DISKS, NOTES, REOPENED, Book
+from hypersum.tap.day_end import MovingOn
+from hypersum.tap.days import unsigned
+from hypersum.tap.decide import Facts, Policy
+from hypersum.tap.disk import writers
+from hypersum.tap.disk.facts import Stamp, Unfinished, day_at
+from hypersum.tap.disk.listing import uncompressed_name
+from hypersum.tap.disk.mounts import Disk, disks_of
+from hypersum.tap.disk.openings import sight_of
+from hypersum.tap.disk.scanning import Scan, Scanner
+from hypersum.tap.disk.unfinished import VANISHED
+from hypersum.tap.disk.writers import Past
+from hypersum.tap.file import NEVER_S, File, State
+from hypersum.tap.ledger import Ledger
+from hypersum.tap.run import Driver, measured
+from hypersum.tap.sender import Sender
+
+
+class Spool(Driver):
+    """A driver whose books are kept in ledgers, and filled by scans."""
+
+    def __init__(
+        self,
+        sender: Sender,
+        policy: Policy,
+        clock: Callable[[], float],
+        folders: Sequence[Path],
+        client_file: Path | None,
+    ) -> None:
+        super().__init__(sender, policy, clock)
+        self.scanner, self.moving = Scanner(folders, sender.tap_of), MovingOn(clock())
+        self.ledgers: dict[str, Ledger] = {}
+        self._reals = list(map(real_path, folders))
+        self.presence = state.Presence(sender.cluster.config, sender.tap, self._reals, client_file)
+        self._old_notes = old_notes.OldNotes(
+            sender.cluster.config, sender.tap, self._reals, self.presence.watcher
+        )
+        self._new_taps: set[str] = set()  # Whose books no scan has yet been through.
+        self._taps_by_folder: dict[Path, str] = {}  # By real path, of all folders that were reached.
+        self._reached: set[Path] = set()
+        self._notes: set[str] = set()
+        self._has_scanned = False
+        for tap in filter(None, {sender.tap, *self.presence.claim.taps, *self._old_notes.own_taps()}):
+            self.book(tap)
+
+    def book(self, tap: str) -> Book:
+        if tap not in self.books:
+            path = state.ledger_path(self.cluster, tap)
+            self.ledgers[tap] = Ledger(path, tap, lambda: day_at(self.clock()), self.sender.on_note)
+            self.books[tap] = self.ledgers[tap].book
+            self._new_taps.add(tap)
+            self._old_notes.take_own(self.books[tap], self.sender.tap_of)
+        return self.books[tap]
+
+    def save(self, *, at_once: bool = False) -> None:
+        """Store what has changed in the books."""
+        for ledger in self.ledgers.values():
+            ledger.book.settle()
+            ledger.save(at_once=at_once)
+
+    def scan(self, *, is_thorough: bool = False) -> None:
+        """Look at the folders, and tell the books. A thorough scan asks about every file."""
+        scan, now_s = self.scanner.scan(is_thorough=is_thorough), self.clock()
+        self.unfinished = scan.unfinished
+        self.real_folder.cache_clear()
+        self._meet_folders()
+        books = {path: self.book_of(path) for path in (*scan.stamps, *scan.gone)}
+        found = [(path, stamp) for path, stamp in scan.stamps.items() if _is_news(books[path], path, stamp)]
+        # After the listing, since another process notes a file as sent before it removes it.
+        for ledger in self.ledgers.values():
+            ledger.read(is_thorough=bool(scan.gone))
+        for path in (*scan.gone, *dict(found)):
+            if file := books[path].here.get(path):
+                books[path].leave(file)
+        starting = [self.books[tap] for tap in self._new_taps if self.ledgers[tap].is_current]
+        for book in starting:
+            self._leave_earlier_files(book)
+        ask = partial(self._asked, newest_ns=cache(partial(self._newest_ns, scan)))
+        self._meet(found, ask, now_s)
+        for path in scan.stamps.keys() - dict(found).keys():
+            if (file := books[path].here[path]).is_open or is_thorough:
+                books[path].update(ask(file))
+        for book in self.books.values():
+            book.miss(now_s)
+        self._note_disks({(books[path].tap, path.parent) for path, _ in found})
+        self._has_scanned = True
+        self.save()
+        for book in starting:
+            self._new_taps.remove(book.tap)
+            self.take_holds(book, is_start=True)
+        for path, stamp in scan.stamps.items():
+            if (file := books[path].here.get(path)) and not file.is_owed:
+                self.scanner.rest(path, stamp)
+        self._report(scan)
+
+    def _meet(self, found: Iterable[tuple[Path, Stamp]], ask: Callable[[File], File], now_s: float) -> None:
+        turn = cache(lambda book: book.next_turn())
+        past = Past.EMPTIED if self._has_scanned else Past.UNKNOWN
+        # A compressor's input comes first, so that its output needn't be measured.
+        for path, stamp in sorted(found, key=lambda one: bool(uncompressed_name(one[0]))):
+            book, watcher = self.book_of(path), self.presence.watcher
+            file = File(path, self.real_folder(path.parent), stamp, watcher=watcher, past=past, seen_s=now_s)
+            if known := book.recall(file):
+                # Nothing is removed on the word of an earlier release's notes, which have no acknowledgement.
+                if self.policy.remove_sent and known.state is State.ACKNOWLEDGED and not known.ack:
+                    book.send_again(known)
+                continue
+            try:
+                file = replace(file, sight=sight_of(path, stamp))
+            except OSError as error:  # The next scan tries again.
+                reason = (
+                    VANISHED if isinstance(error, FileNotFoundError) else f"can't be read: {error.strerror}"
+                )
+                self.unfinished.append(Unfinished(path, reason, book.tap))
+            else:
+                book.see(measured(book, ask(file)), turn(book))
+
+    def _asked(self, file: File, newest_ns: Callable[[Path], int]) -> File:
+        """Return the record with whether the file is open now."""
+        try:
+            writing = writers.is_being_written(file.path)
+            was_seen_closed = file.was_seen_closed or (
+                writing is False and Stamp.of(file.path.stat()) == file.stamp
+            )
+        except OSError as error:
+            if not isinstance(error, FileNotFoundError):
+                self.unfinished.append(
+                    Unfinished(file.path, f"can't be read: {error.strerror}", self.sender.tap_of(file.path))
+                )
+            return replace(file, is_open=True)
+        # Without the kernel's word: tcpdump closes one file before it opens the next.
+        is_open = file.stamp.modified_ns >= newest_ns(file.path.parent) if writing is None else writing
+        if not is_open:
+            file = replace(file, past=Past.REUSED, retry_s=0 if file.retry_s == NEVER_S else file.retry_s)
+        return replace(file, is_open=is_open, is_guessed=writing is None, was_seen_closed=was_seen_closed)
+
+    def _newest_ns(self, scan: Scan, folder: Path) -> int:
+        awake = (stamp for path, stamp in scan.stamps.items() if path.parent == folder)
+        return max((stamp.modified_ns for stamp in (*awake, *self.scanner.resting_in(folder))), default=0)
+
+    def _meet_folders(self) -> None:
+        """A tap may be owed a sign-off though its folder has no file left."""
+        for folder in self.scanner.folders.keys() - self._reached:
+            self._taps_by_folder[self.real_folder(folder)] = tap = self.sender.tap or tap_in(folder)
+            self.presence.extend([self.real_folder(folder)], ())
+            if state.has_ledger(self.cluster, tap):
+                self.book(tap)
+        self._reached = set(self.scanner.folders)
+        self.presence.extend((), self.books)
+
+    def _leave_earlier_files(self, book: Book) -> None:
+        """Those of them that this scan doesn't find have gone while no watcher looked."""
+        is_idle = cache(lambda watcher: not state.is_running(watcher))
+        has_folder = cache(self.presence.claim.has)
+        for file in list(book.files.values()):
+            is_own = file.watcher == self.presence.watcher or (
+                has_folder(file.folder) and is_idle(file.watcher)
+            )
+            if is_own and file.state not in (State.LOST, State.REMOVED) and not book.is_here(file):
+                book.leave(file)
+
+    def take_holds(self, book: Book, *, is_start: bool = False) -> bool:
+        """Take what other ledgers hold of this tap's folders, and return whether they could be listed."""
+
+        def is_own(folder: Path) -> bool:
+            tap = self._taps_by_folder.get(folder) or self.sender.tap or tap_in(folder)
+            return tap == book.tap and self.presence.claim.has(folder)
+
+        try:
+            others = [*neighbours.other_ledgers(self.cluster, book.tap, day_at(self.clock()))]
+            others += self._old_notes.holds(book) if is_start else ()
+        except OSError as error:
+            self.unfinished.append(Unfinished(state.state_folder(), f"can't be read: {error.strerror}", None))
+            return False
+        neighbours.take_holds(book, others, is_own, is_new="begun" not in book.tables[NOTES])
+        book.put(NOTES, "begun", "yes")
+        return True
+
+    def _note_disks(self, arrivals: set[tuple[str | None, Path]]) -> None:
+        arrivals |= {(item.tap, item.path.parent) for item in self.unfinished if item.stamp}
+        for tap, folder in arrivals:
+            for disk in disks_of(folder):
+                for book in [self.book(tap)] if tap else self.books.values():
+                    book.put(DISKS, (self.presence.watcher, *disk), day_at(self.clock()))
+
+    def _report(self, scan: Scan) -> None:
+        waiting = {item.path: item.reason for item in self.unfinished}
+        notes = {f"{path}: skipped: {reason}" for path, reason in scan.skipped if path not in waiting}
+        notes |= {
+            f"sign-offs wait for {path}, which {why}" for path, why in waiting.items() if why != VANISHED
+        }
+        for note in sorted(notes - self._notes):
+            self.sender.on_note(note)
+        self._notes = notes
+
+    def facts(self, book: Book) -> Facts:
+        facts = super().facts(book)
+        facts.reached, facts.active_s = self.moving.reached(book.tap), self.moving.active_s(book.tap)
+        if days := unsigned(book, before=day_at(self.clock())):
+            facts.missing_disks = dict(self._missing_disks(book, days[0]))
+            facts.compressing = {
+                path for path, file in book.busy.items() if _is_being_compressed_into(book, file)
+            }
+        if self.policy.remove_sent and REOPENED in book.tables[NOTES]:
+            facts.room = {folder: _room_in(folder) for folder in {file.folder for file in book.here.values()}}
+        return facts
+
+    def _missing_disks(self, book: Book, since: str) -> Iterator[tuple[Path, str]]:
+        """Those of other watchers count only if they are above or in these folders."""
+        for (watcher, *place), day in sorted(book.tables[DISKS].items(), key=lambda row: row[1]):
+            points = (disk := Disk(*place)).points_from(self._reals)
+            is_near = any(
+                self.presence.claim.has(one) or real.is_relative_to(one)
+                for one in points
+                for real in self._reals
+            )
+            is_own = day >= since and (
+                watcher == self.presence.watcher or (is_near and not state.is_running(watcher))
+            )
+            if is_own and not disk.is_there(self._reals):
+                yield disk.point, day
+
+
+def _is_news(book: Book, path: Path, stamp: Stamp) -> bool:
+    return not (file := book.here.get(path)) or file.stamp != stamp
+
+
+def _is_being_compressed_into(book: Book, file: File) -> bool:
+    """Whether it is the copy that a compressor is making of an acknowledged file, which takes minutes."""
+    if not (file.is_open and (name := uncompressed_name(file.path)) and (source := book.here.get(name))):
+        return False
+    # One that comes from elsewhere may be the finished file, of which the source is an early copy.
+    is_copy = not source.is_owed and source.sight.start and source.sight.start == file.sight.start
+    return bool(is_copy) and writers.is_written_from(file.path, name)
+
+
+def _room_in(folder: Path) -> tuple[int, int]:
+    with suppress(OSError):
+        return folder.stat().st_dev, shutil.disk_usage(folder).free
+    return 0, 0
