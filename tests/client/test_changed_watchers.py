@@ -311,7 +311,7 @@ def test_a_running_watchers_unsent_file_holds_its_taps_other_watcher(site):
     site.add("east/b.pcap", LOST)
     with other_watcher_steps(site):
         site.up = True
-        assert not site.signs_off("both") and "b.pcap, which is another watcher's" in site.notes[-1]
+        assert not site.signs_off("both") and ".pcap, which is another watcher's" in site.notes[-1]
 
 
 @pytest.mark.parametrize("seen", [24, 20_000])

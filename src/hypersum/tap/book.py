@@ -184,10 +184,14 @@ class Book:
 
     def abandon(self, file: File, found: File | None, last_s: float) -> None:
         """Note what has become of a file whose watcher has stopped. `found` is what has its name now."""
-        if found and (found.continues(file) or not (file.sight.first_us or file.refusal)):
-            self.see_away(replace(found, is_left=True), min(found.stamp.modified_s, last_s), [file])
-        else:
+        if not (found and (found.continues(file) or not (file.sight.first_us or file.refusal))):
             self._let_go(file, last_s)
+        elif not found.is_open:
+            self.see_away(replace(found, is_left=True), min(found.stamp.modified_s, last_s), [file])
+        elif found.key != file.key:
+            self._drop(file)
+            found = replace(found, begun=file.begun, seen_s=file.seen_s)
+            self.put(FILES, found.key, self.files.get(found.key, found), is_urgent=False)
         self.settle()
 
     def acknowledge(self, sent: File, state: State = State.ACKNOWLEDGED, **changes: Any) -> None:

@@ -129,11 +129,13 @@ def _look_at(file: File, now_s: float) -> Iterator[tuple[File, File | None, floa
         if not (status := paths.stat_of(path)):
             folder = paths.stat_of(file.folder)
             yield file, None, min(now_s, max(folder.st_mtime, file.stamp.modified_s)) if folder else now_s
-        elif (writing := writers.is_being_written(path)) is False or (
-            writing is None and now_s - status.st_mtime >= IDLE_S
-        ):
-            stamp = Stamp.of(status)
-            yield file, File(path, file.folder, stamp, sight_of(path, stamp), watcher=file.watcher), now_s
+        else:
+            writing, stamp = writers.is_being_written(path), Stamp.of(status)
+            is_open = now_s - status.st_mtime < IDLE_S if writing is None else writing
+            found = File(
+                path, file.folder, stamp, sight_of(path, stamp), watcher=file.watcher, is_open=is_open
+            )
+            yield file, found, now_s
 
 
 class OtherClusters:

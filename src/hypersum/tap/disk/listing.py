@@ -16,7 +16,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
 
-from hypersum import paths as asking
+from hypersum import paths
 from hypersum.capture.formats import MAX_SNIFF_BYTES, format_of, is_text
 from hypersum.errors import NotFound, Refused
 
@@ -63,7 +63,7 @@ def place_of(path: Path) -> Place:
 
 
 def find_captures(
-    paths: Iterable[str | os.PathLike[str]], entries: Entries = lambda folder: folder.iterdir()
+    given: Iterable[str | os.PathLike[str]], entries: Entries = lambda folder: folder.iterdir()
 ) -> tuple[list[Path], list[tuple[Path, str]]]:
     """Return the files to read, and those skipped with their reasons. `-` passes through."""
     captures: dict[Path, None] = {}
@@ -71,7 +71,7 @@ def find_captures(
     folders: set[Place] = set()
     links: list[Path] = []
     # Links to folders come last, so that a tap is named for its real folder.
-    waiting = deque((path, True) for path in sorted(map(Path, paths), key=_is_link_to_folder))
+    waiting = deque((path, True) for path in sorted(map(Path, given), key=_is_link_to_folder))
     while waiting:
         path, is_named = waiting.popleft()
         if is_named and path != Path("-") and is_missing(path):
@@ -103,21 +103,21 @@ def _is_link_to_folder(path: Path) -> bool:
 def is_folder(path: Path) -> bool:
     """Whether it is known to be a folder, or a link to one."""
     with suppress(OSError):
-        return asking.is_dir(path)
+        return paths.is_dir(path)
     return False
 
 
 def is_link(path: Path) -> bool:
     """Whether it is known to be a symbolic link."""
     with suppress(OSError):
-        return asking.is_link(path)
+        return paths.is_link(path)
     return False
 
 
 def is_missing(path: Path) -> bool:
     """Whether it is known that nothing is there."""
     with suppress(OSError):
-        return not asking.exists(path)
+        return not paths.exists(path)
     return False
 
 
@@ -129,13 +129,13 @@ def _walk(folder: Path, seen: set[Place], entries: Entries) -> Iterator[tuple[Pa
         return
     seen.add(real)
     try:
-        paths = sorted(entries(folder))
+        inside = sorted(entries(folder))
     except FileNotFoundError:
         return
     except OSError:
         yield folder, None
         return
-    for path in paths:
+    for path in inside:
         if is_folder(path) and not path.name.startswith(".") and path.name != "lost+found":
             yield from [(path, None)] if is_link(path) else _walk(path, seen, entries)
         else:
@@ -186,11 +186,11 @@ def skipped_files(entry: Path, *, deep: bool) -> Iterator[Path]:
         yield entry
         return
     try:
-        paths = sorted(entry.iterdir())
+        inside = sorted(entry.iterdir())
     except OSError:
         yield entry
         return
-    for path in paths:
+    for path in inside:
         if deep or not is_folder(path):
             yield from skipped_files(path, deep=deep)
 

@@ -1,0 +1,86 @@
+"""A file that the cluster calls a copy stays, is reported once, and holds no sign-off."""
+
+import pytest
+
+from hypersum.errors import CopiedAppend, Copy, Refused
+from hypersum.periods import start_s
+from hypersum.tap.disk.facts import IDLE_S
+from hypersum.tap.sender import Sender
+from hypersum.tap.sending import send
+from tests.support.client.live import Capture
+from tests.support.client.lost_files import capture_at
+from tests.support.client.watcher import MONDAY, TUESDAY, Tap
+
+
+@pytest.fixture
+def tap(tmp_path):
+    """Its cluster answers the uploads of b.pcap with `verdict(parent)`, if that is an error."""
+
+    def judging(own, name, body, parent=None, **options):
+        if name.startswith("b") and (error := tap.verdict(parent)):
+            tap.judged += 1
+            raise error
+        return upload(own, name, body, parent, **options)
+
+    tap = Tap(tmp_path / "east")
+    upload, tap.upload, tap.judged = tap.upload, judging, 0
+    tap.restart(remove_sent=True)
+    tap.add("a.pcap", capture_at(MONDAY, 0))
+    return tap
+
+
+@pytest.mark.parametrize("kind", [Copy, Refused])
+def test_a_copy_is_judged_once_and_a_refused_file_at_each_start_and_only_that_holds(tap, kind):
+    tap.verdict = lambda _: kind("it is a copy")
+    tap.add("b.pcap", capture_at(MONDAY, 100))
+    tap.add("c.pcap", capture_at(TUESDAY, 0))
+    tap.wait(3 * IDLE_S)
+    tap.restart(remove_sent=True)
+    tap.wait(3 * IDLE_S)
+    assert tap.judged == len(tap.errors) == (1 if kind is Copy else 2) and tap.names() == ["b.pcap", "c.pcap"]
+    assert tap.signed == [("east", MONDAY)] * (kind is Copy)
+    tap.verdict = lambda _: None
+    tap.restart(remove_sent=True)
+    tap.wait(3 * IDLE_S)
+    assert tap.signed == [("east", MONDAY)] and ("b.pcap" in tap.names()) == (kind is Copy)
+
+
+def test_a_copy_is_not_sent_again_for_being_renamed_but_is_for_growing(tap):
+    capture, tap.verdict = Capture(start_s(MONDAY) + 100, seed=1), lambda _: Copy("it is a copy")
+    tap.add("b.pcap", capture.data(300))
+    tap.wait()
+    tap.verdict = lambda _: None
+    (tap.folder / "b.pcap").rename(tap.folder / "b2.pcap")
+    tap.wait()
+    assert len(tap.sent) == 1
+    tap.add("b2.pcap", capture.data())
+    tap.wait()
+    assert tap.sent[1:] == [("b2.pcap", 600)]
+
+
+def test_send_keeps_a_copy_and_signs_off_without_failing(tap):
+    tap.verdict, said = lambda _: Copy("it is a copy"), []
+    tap.add("b.pcap", capture_at(MONDAY, 100))
+    result = send(Sender(tap, on_file=said.append), [tap.folder], done=[MONDAY], remove_sent=True)
+    assert (result.failures, tap.names(), tap.signed) == ([], ["b.pcap"], [("east", MONDAY)])
+    assert sum(isinstance(one, Copy) for one in said) == 1
+
+
+@pytest.mark.parametrize("ends_so", [False, True])
+def test_an_append_that_is_a_copy_goes_again_with_what_follows_it(tap, ends_so):
+    capture, parents = Capture(start_s(MONDAY) + 100, seed=1), []
+    tap.verdict = lambda parent: parent and CopiedAppend("its records are counted")
+    with tap.open("b.pcap", capture.data(200)) as file:
+        tap.wait()
+        file.write(capture.data(400)[file.tell() :])
+        tap.wait(30)
+        assert tap.judged and tap.sent[-1] == ("b.pcap", 200)
+        tap.verdict = (
+            (lambda parent: (CopiedAppend if parent else Copy)("copy")) if ends_so else parents.append
+        )
+        file.write(capture.data()[file.tell() :])
+    tap.wait()
+    tap.add("c.pcap", capture_at(TUESDAY, 0))
+    tap.wait(3 * IDLE_S)
+    assert tap.signed == [("east", MONDAY)] and ("b.pcap" in tap.names()) == ends_so == len(tap.errors)
+    assert ends_so or (parents[0].packets, tap.sent[2]) == (200, ("b.pcap", 600))

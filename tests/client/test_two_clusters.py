@@ -1,0 +1,88 @@
+"""Watchers that feed two clusters from one spool never remove each other's unsent files."""
+
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.tap.run import take_over
+from hypersum.tap.sender import Sender
+from hypersum.tap.sending import send
+from hypersum.tap.watch import Watcher
+from tests.client.spools import NotingCluster
+from tests.support.client.lost_files import capture_at
+from tests.support.client.watcher import MONDAY, Tap
+
+
+class Sites(Tap):
+    def __init__(self, folder):
+        self.watchers, self.second, self.count = {}, NotingCluster(), 0
+        self.second.config = replace(self.config, ca_certificate="second", token="second")
+        super().__init__(folder)
+        self.watcher.close()
+
+    def start(self, cluster, store, folder=None, tap=None, **options):
+        sender, folders = Sender(cluster, tap, on_note=self.notes.append), [folder or self.folder]
+        self.watchers[store] = Watcher(
+            sender, folders, client_file=Path(store), clock=lambda: self.now_s, **options
+        )
+
+    def rotate(self, files):
+        for self.count in range(self.count + 1, self.count + 1 + files):  # noqa: B020
+            self.add(f"{self.count}.pcap", capture_at(MONDAY, 100 * self.count))
+        for _ in range(8):
+            self.now_s += 1
+            for watcher in self.watchers.values():
+                watcher.step()
+        return self.names()
+
+
+@pytest.fixture
+def sites(tmp_path):
+    sites = Sites(tmp_path / "east")
+    sites.start(sites, "first.toml", remove_sent=True)
+    return sites
+
+
+@pytest.mark.parametrize("removes", [False, True])
+@pytest.mark.parametrize("way", ["same", "above", "link", "other name"])
+def test_files_stay_while_the_other_cluster_is_down_and_go_once_it_has_them(sites, tmp_path, way, removes):
+    (tmp_path / "links").mkdir()
+    (tmp_path / "links/north").symlink_to(sites.folder)
+    folder = {"above": tmp_path, "link": tmp_path / "links"}.get(way)
+    sites.start(
+        sites.second, "second.toml", folder, "other" * (way == "other name") or None, remove_sent=removes
+    )
+    sites.second.up = False
+    assert sites.rotate(3) == ["1.pcap", "2.pcap", "3.pcap"] and len(sites.sent) == 3
+    sites.second.up = True
+    assert sites.rotate(0) == ["3.pcap"] and len(dict(sites.second.sent)) == 3
+
+
+@pytest.mark.parametrize("ending", ["it returns", "--take-over"])
+def test_files_stay_for_a_stopped_watcher_until_the_operator_says_otherwise(sites, ending):
+    sites.start(sites.second, "second.toml")
+    take_over(Sender(sites), [sites.folder])  # It leaves a running one alone.
+    sites.watchers.pop("second.toml").close()
+    assert (
+        len(sites.rotate(3)) == 3
+        and sum("second.toml" in one and "--take-over" in one for one in sites.notes) == 1
+    )
+    assert not send(Sender(sites), [sites.folder], remove_sent=True).failures and len(sites.names()) == 3
+    sites.start(sites.second, "second.toml") if ending == "it returns" else take_over(
+        Sender(sites), [sites.folder]
+    )
+    assert sites.rotate(0) == ["3.pcap"]
+
+
+def test_a_watcher_whose_client_file_is_a_new_clusters_keeps_nothing_for_the_old_one(sites):
+    sites.rotate(1)
+    sites.watchers["first.toml"].close()
+    sites.start(sites.second, "first.toml", remove_sent=True)
+    assert sites.rotate(2) == ["3.pcap"]
+
+
+def test_another_clusters_watcher_of_other_folders_keeps_nothing(sites, tmp_path):
+    (tmp_path / "west").mkdir()
+    sites.start(sites.second, "second.toml", tmp_path / "west")
+    assert sites.rotate(3) == ["3.pcap"]

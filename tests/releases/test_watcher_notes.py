@@ -1,0 +1,111 @@
+"""The notes that each release's watcher really wrote are taken over, once: see `watcher_notes.py`."""
+
+import json
+import sqlite3
+import tarfile
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from hypersum.tap.disk.facts import IDLE_S
+from hypersum.tap.state import digest_of, digests_of, host_digest, state_folder
+from tests.client.commands import write
+from tests.releases.watcher_notes import LEFT, LOST, SENT
+from tests.support.client.notes import damage
+from tests.support.client.watcher import MONDAY, Tap
+
+WITH_DEBTS = ["0.6.0", "0.7.0", "0.8.0", "0.9.0"]
+
+
+@pytest.fixture
+def tap(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "before"))
+    (tap := Tap(tmp_path / "east")).watcher.close()
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    tap.add("a.pcap", SENT)
+    tap.add("c.pcap", LEFT)
+    return tap
+
+
+def unpack(release, tap, folder=None):
+    """Only what names this machine, cluster and folder is changed, and the sent file's numbers."""
+    folders, (authority, access) = [str(folder or tap.folder)], digests_of(tap.config)
+    owner = {
+        "folders": digest_of((None, folders)),
+        "authority": authority,
+        "access": access,
+        "host": host_digest(),
+    }
+    identity = (
+        (tap.config.ca_certificate, None, folders)
+        if release < "0.7"
+        else (owner["folders"], authority, owner["host"])
+    )
+    path = state_folder() / f"watch-{digest_of(identity)}.sqlite"
+    with tarfile.open(Path(__file__).with_name("watcher-notes.tar.xz")) as tar:
+        for member in (one for one in tar if one.name.startswith(release)):
+            write(path.with_suffix(Path(member.name).suffix), tar.extractfile(member).read())
+    with closing(sqlite3.connect(path)) as db, db:
+        [(stamp,)], status = db.execute("SELECT stamp FROM sent"), (sent := tap.folder / "a.pcap").stat()
+        names = (part.partition("=")[0] for part in stamp.split(", "))
+        numbers = status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns
+        stamp = ", ".join(f"{name}={number}" for name, number in zip(names, numbers, strict=False)) + ")"
+        db.execute("UPDATE sent SET path = ?, stamp = ?", [bytes(Path(folders[0], sent.name)), stamp])
+        if release >= "0.7":
+            db.execute("UPDATE entries SET value = ? WHERE kind = 'owner'", [json.dumps(owner).encode()])
+    return path
+
+
+def signs_off(tap, /, **options):
+    tap.signed = []
+    tap.restart(**options)
+    tap.wait()
+    tap.wait(3 * IDLE_S)
+    return tap.signed == [("east", MONDAY)]
+
+
+def test_what_release_050_had_sent_is_not_sent_again_and_its_day_is_signed_off(tap):
+    (tap.folder / "c.pcap").unlink()
+    unpack("0.5.0", tap)
+    assert signs_off(tap) and tap.sent == []
+
+
+@pytest.mark.parametrize("release", WITH_DEBTS)
+def test_a_lost_file_holds_its_day_until_it_is_back_and_never_again(tap, release):
+    before = (path := unpack(release, tap)).read_bytes()
+    assert not signs_off(tap) and "b.pcap was removed" in tap.notes[-1] and tap.sent == [("c.pcap", 600)]
+    tap.add("found.pcap", LOST)
+    assert signs_off(tap)
+    (tap.folder / "found.pcap").unlink()
+    tap.add("again.pcap", SENT)
+    assert signs_off(tap, tap="east") and path.read_bytes() == before
+
+
+@pytest.mark.parametrize("release", WITH_DEBTS)
+def test_a_file_that_was_unsent_and_has_gone_since_holds_its_day(tap, release):
+    unpack(release, tap)
+    (tap.folder / "c.pcap").unlink()
+    tap.add("found.pcap", LOST)
+    assert not signs_off(tap) and "c.pcap" in tap.notes[-1]
+
+
+@pytest.mark.parametrize("release", WITH_DEBTS[1:])
+def test_another_folders_notes_give_the_tap_only_their_holds(tap, tmp_path, release):
+    unpack(release, tap, tmp_path / "old/east")
+    assert not signs_off(tap) and "b.pcap was removed" in tap.notes[-1] and len(tap.sent) == 2
+
+
+@pytest.mark.parametrize("release", ["0.5.0", *WITH_DEBTS])
+def test_nothing_is_removed_on_the_word_of_old_notes(tap, release):
+    unpack(release, tap)
+    signs_off(tap, remove_sent=True)
+    assert ("a.pcap", 600) in tap.sent and tap.names() == ["c.pcap"]
+
+
+@pytest.mark.parametrize("suffixes", [[".sqlite"], [".sqlite", ".holds"]])
+def test_damaged_notes_lift_no_hold(tap, suffixes):
+    path = unpack("0.9.0", tap)
+    for suffix in suffixes:
+        damage(path.with_suffix(suffix), 30)
+    assert not signs_off(tap) and ("could not be read" if suffixes[1:] else "b.pcap") in tap.notes[-1]
