@@ -1,5 +1,7 @@
 # J651: A watcher's holds stay in an abandoned folder
 
+Status: ended in 0.10.0 by [one ledger for a tap](../tap-ledger.md). Its test passes, in `tests/client/test_changed_watchers.py`. The rest is as it was written for 0.9.0.
+
 - **Found by** a review of [what a watcher owes](../debts.md), and then reproduced by the tests.
 - **How it showed:** A watcher has lost a file, or left one unsent. Its tap is then given another folder, while the old one stays. The new watcher signs the short day off.
 - **Cause:** A debt whose folder was still in its place held no other watcher, since that looks like two spools.

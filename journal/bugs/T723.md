@@ -1,5 +1,7 @@
 # T723: Another tap's hung folder stops a watcher at its next sign-off
 
+Status: ended in 0.10.0 by [one ledger for a tap](../tap-ledger.md). Its test passes, in `tests/client/test_changed_watchers.py`. The rest is as it was written for 0.9.0.
+
 - **Found by** an independent tester of the fixes to watchers. Release 0.8.0 has it only at a watcher's start, by reading. A running one stops since the second fix of [J651](J651.md).
 - **How it showed:** One host had a watcher for each of two taps. West's folder was on a file server, and east's on a local disk. The server hung. At its next sign-off, east's watcher stopped without a word: it signed nothing off and sent no more files until the server came back. It doesn't scan meanwhile either, so a ring buffer's files would go unseen.
 - **Promise:** docs/taps.md says that if a folder can't be read, the watcher says so and carries on with the rest. East's watcher was never given west's folder.

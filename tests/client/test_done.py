@@ -7,15 +7,12 @@ import time
 from contextlib import ExitStack
 from itertools import count
 
-import msgspec
 import pytest
 
 from hypersum.client.cluster import Cluster
 from hypersum.client.upload.exchange import Exchange
 from hypersum.protocol import api
 from hypersum.tap import sending
-from hypersum.tap.book import Book
-from hypersum.tap.days import sign_off_call
 from hypersum.tap.disk import scanning
 from tests.client.commands import Traffic, wait_for, write
 from tests.client.spools import NotingCluster, forbid, pretend_nfs
@@ -213,11 +210,6 @@ def test_an_open_file_holds_its_day_when_it_is_standard_input(tmp_path, day, is_
             os.close(usual)
     assert cluster.signed == [("east", MONDAY)] * (not is_held)
     assert ["still being written" in str(one) for one in result.failures] == [True] * is_held
-
-
-def test_a_plain_sign_off_has_no_field_that_older_nodes_refuse():
-    for call in sign_off_call(Book("east"), MONDAY), api.SignOff("east", MONDAY, since=1):
-        assert "resent_digest" not in msgspec.to_builtins(call)
 
 
 @pytest.mark.parametrize("named", ["folder", "file"])

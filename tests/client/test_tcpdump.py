@@ -8,15 +8,22 @@ import socket
 import subprocess
 import threading
 import time
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import pytest
 
+from hypersum.capture.pieces import count_piece
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
+from hypersum.errors import Refused
+from hypersum.periods import DAY_S
 from hypersum.protocol import api
+from hypersum.tap import removal
+from hypersum.tap.disk.facts import IDLE_S, day_at
+from hypersum.tap.disk.writers import is_being_written
 from tests.client.commands import COMMAND, Traffic, cells_of, run, wait_for, write
+from tests.support.client.watcher import Tap
 
 PACKETS = 2400
 APPARMOR = Path("/etc/apparmor.d/usr.bin.tcpdump")
@@ -167,3 +174,68 @@ def test_packets_are_counted_while_their_file_is_open(start_cluster, tmp_path, w
     assert any(receipt.segment.parent for day in days for receipt in client.receipts(day))
     assert run("send", folder, "--store", cluster.client_file).out.count("\n") == len(list(folder.iterdir()))
     assert sum(client.publish(day) and cells_of(cluster.client_file, day).total() for day in days) == 2000
+
+
+ROTATING = {
+    "tcpdump": (TCPDUMP + " -s 1500 -C 1 -w {folder}/x.pcap", "-W 2"),
+    "dumpcap": ("dumpcap -i lo -B 16 -s 64 -b packets:700 -w {folder}/x.pcapng", "-b files:2"),
+}
+
+
+@pytest.mark.parametrize("is_ring", [False, True])
+@pytest.mark.parametrize("writer", ROTATING)
+@pytest.mark.usefixtures("today")
+def test_after_an_outage_a_day_is_signed_off_only_if_no_file_was_dropped(
+    tmp_path, monkeypatch, writer, is_ring
+):
+    def packets_in(path):
+        with suppress(FileNotFoundError, Refused), path.open("rb") as file:
+            return count_piece(file, None, last=True, on_leaf=id, sample_stride=1).end
+        return 0
+
+    def remove_if_safe(path, *others, remove=removal.remove_sent, **options):
+        assert packets_in(path) == dict(tap.sent)[path.name] and not is_being_written(path)
+        return remove(path, *others, **options)
+
+    def talk(bursts):
+        for _ in range(bursts):
+            before = {path: path.stat().st_size for path in tap.folder.iterdir()}
+            for _ in range(400):
+                port.sendto(bytes(1350), port.getsockname())
+                time.sleep(0.0005)
+            wait_for(
+                lambda before=before: any(
+                    not path.exists() or path.stat().st_size != size for path, size in before.items()
+                ),
+                "the writer",
+            )
+            tap.now_s = max(tap.now_s, time.time())
+            tap.wait()
+
+    tap, (command, ring) = Tap(tmp_path / "east"), ROTATING[writer]
+    words = [*command.format(user=getpass.getuser(), folder=tap.folder).split(), *ring.split() * is_ring]
+    if not shutil.which(words[0]):
+        pytest.skip(f"{words[0]} is not installed")
+    monkeypatch.setattr(removal, "remove_sent", remove_if_safe)
+    tap.now_s = time.time()
+    tap.restart(remove_sent=not is_ring)
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as port:
+        port.bind(("127.0.0.1", 0))
+        words += [*["-f"] * (writer == "dumpcap"), f"udp and src port {port.getsockname()[1]}"]
+        with running(words, stderr=subprocess.PIPE) as process:
+            if not any(line.startswith((b"tcpdump: listening on", b"File: ")) for line in process.stderr):
+                pytest.skip(f"{words[0]} may not capture here")
+            talk(2)
+            tap.up = False
+            talk(7)
+            tap.up = True
+            wait_for(lambda: tap.wait() or is_ring or sum(dict(tap.sent).values()) == 3600, "every packet")
+            process.send_signal(signal.SIGINT)
+            process.communicate()
+    day, tap.now_s = day_at(time.time()), tap.now_s + 2 * DAY_S
+    tap.wait()
+    tap.wait(3 * IDLE_S)
+    if is_ring:
+        assert tap.signed == [] and "was removed or overwritten" in tap.notes[-1]
+    else:
+        assert tap.signed == [("east", day)] and len(tap.names()) == 1

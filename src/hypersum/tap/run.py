@@ -77,7 +77,7 @@ class Driver:
     def facts(self, book: Book) -> Facts:
         """Return what the decision needs to know of a tap, beside its book."""
         facts = Facts(self.unfinished)
-        if self.policy.remove_sent:
+        if self.policy.remove_sent and state.may_have_others(self.cluster):
             if not self._other_clusters:
                 from hypersum.tap.neighbours import OtherClusters
 

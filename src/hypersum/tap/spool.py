@@ -100,7 +100,7 @@ class Spool(Driver):
         self.save()
         for book in starting:
             self._new_taps.remove(book.tap)
-            self.take_holds(book, is_start=True)
+            self.take_holds(book)
         for path, stamp in scan.stamps.items():
             if (file := books[path].here.get(path)) and not file.is_owed:
                 self.scanner.rest(path, stamp)
@@ -172,7 +172,7 @@ class Spool(Driver):
             if is_own and file.state not in (State.LOST, State.REMOVED) and not book.is_here(file):
                 book.leave(file)
 
-    def take_holds(self, book: Book, *, is_start: bool = False) -> bool:
+    def take_holds(self, book: Book) -> bool:
         """Take what other ledgers hold of this tap's folders, and return whether they could be listed."""
 
         def is_own(folder: Path) -> bool:
@@ -181,7 +181,7 @@ class Spool(Driver):
 
         try:
             others = [*neighbours.other_ledgers(self.cluster, book.tap, day_at(self.clock()))]
-            others += self._old_notes.holds(book) if is_start else ()
+            others += self._old_notes.holds(book)
         except OSError as error:
             self.unfinished.append(Unfinished(state.state_folder(), f"can't be read: {error.strerror}", None))
             return False

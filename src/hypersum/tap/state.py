@@ -107,6 +107,15 @@ def claims() -> Iterator[tuple[str, str, Claim]]:
                 yield cluster, watcher, Claim()
 
 
+def may_have_others(cluster: str) -> bool:
+    """Return whether a watcher of another cluster may have a claim."""
+    with suppress(OSError):
+        return any(
+            f"-{cluster}-" not in path.name for path in paths.listed(state_folder(), "watcher-*-*.json")
+        )
+    return True
+
+
 def withdraw(cluster: str, watcher: str) -> None:
     """Remove the claim of a watcher that has stopped."""
     for name in f"watcher-{cluster}-{watcher}.json", f"watcher-{watcher}.lock":

@@ -80,7 +80,7 @@ class Reserve(Call[str], frozen=True):
     avoid: tuple[str, ...] = ()  # Addresses that have just failed.
 
 
-class SignOff(_TapsDay[None], frozen=True, omit_defaults=True):  # Older nodes refuse a field that they lack.
+class SignOff(_TapsDay[None], frozen=True):
     """Say that a tap has sent all of a day. Unavailable while one of its uploads is under way."""
 
     role = "tap"
