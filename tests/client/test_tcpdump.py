@@ -109,10 +109,9 @@ def test_a_watcher_signs_a_past_day_off_and_so_publishes_it(start_cluster, tmp_p
 
 @pytest.mark.skipif(not APPARMOR.exists(), reason="tcpdump has no AppArmor profile here")
 def test_apparmor_lets_the_guides_tcpdump_line_run_its_compressor_and_write_both_files():
-    guide = (Path(__file__).parents[2] / "docs/taps.md").read_text()
-    compressor = re.search(r"`-z (\w+)`", guide)[1]
-    capture = re.search(r"^tcpdump .* -w '(.+)'", guide, re.MULTILINE)[1]
-    added = re.findall(r"^echo '(.+)' >> /etc/apparmor.d/local/", guide, re.MULTILINE)
+    guide = (Path(__file__).parents[2] / "docs/tap-setup.md").read_text()
+    compressor, capture = re.search(r"`-z (\w+)`", guide)[1], "/var/spool/east/x.pcap"
+    added = re.findall(r"`([^`]+)` to `/etc/apparmor.d/local/", guide)
     rules = re.findall(r"^\s*(/\S+) (\w+),$", "\n".join([APPARMOR.read_text(), *added]), re.MULTILINE)
 
     def allows(path, mode):

@@ -1,0 +1,53 @@
+# A tap has one ledger, one record for a file, and one decision
+
+## The problem
+
+A watcher's notes belonged to a cluster, a tap, a set of folders and a host. But a sign-off speaks for a tap. So each start guessed which other notes to inherit, and seven open bugs were wrong guesses: [J651](bugs/J651.md), [T702](bugs/T702.md), [T708](bugs/T708.md) and [T726](bugs/T726.md) signed short days off, and [T722](bugs/T722.md), [T723](bugs/T723.md) and [T725](bugs/T725.md) waited for nothing.
+One file had nine kinds of record, and the decisions were mixed with `stat` calls, so they could be tested only on a disk. The code that lost is at commit ee06403b, in `client/spool/` and `client/send/`.
+
+## The design
+
+- `file.py` has the record, its seven states, and two rules: a new record `continues` an older one of its inode, and a settled one `pays_for` a lost one. They replace debts, copies, sights, spans and the list of removed files. A followed capture still has a `Mark`, which only saves work, and a day still has a `Held` for each file.
+- `book.py` applies events, and `decide.py` turns a book, facts and the time into effects. Neither touches a disk. When the next append is due is still the follower's own matter.
+- `ledger.py` stores a book. Records are keyed by name and stamp, and by no folder, so no folder's identity is needed (T725). Another watcher's folder is touched only if that one has stopped, and from another thread (T723).
+
+## Options
+
+Only the chosen ones were built.
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| Where the holds are | In the catalog | A watcher must note a loss just when the cluster is down, so it needs a ledger anyway, and that ends all seven bugs. It would add only a tap whose watchers run on several hosts |
+| Sharing the file | WAL | It needs shared memory, and the state folder may be on NFS |
+| | A rollback journal, and a connection for each transaction | Chosen. Each commit syncs, so the mere growth of an open file is stored only every three seconds |
+| A new tap beside another's vanished folder | Refuse to start until told to adopt or ignore it | A watcher that doesn't start sees nothing while a ring turns |
+| | Send, hold only the days of those files, and name `send --done` | Chosen |
+| Two clusters, one spool | Wait only for a running watcher | A reboot would lose files |
+| | Wait for a day after it stops | A threshold, and a loss after it |
+| | A claim stands until `--take-over`, or until its client file is another cluster's | Chosen. A forgotten watcher can fill the spool, and the remover says why |
+| Many sent files | inotify | It knows nothing of NFS |
+| | List a folder when it changes, and ask about 500 resting files in each scan, and about all before a sign-off | Chosen. A change in place among 20,000 takes 20 s or more to notice |
+
+## Checks
+
+`tests/client/test_tap_histories.py` runs 2,000 seeded histories of two watchers without a disk, and sees each of seven planted faults. Its own model stands in for the driver, and stores every change at once.
+Seed 721 found a real fault: a stopped watcher's open file was seen to grow without its record following, so an early copy later paid for it.
+The importer is tested on notes that the watchers of 0.5.0 to 0.9.0 wrote.
+
+## What is left
+
+- **The package grew,** from 5,062 lines to about 5,600, where the aim was fewer. The importer, the scanner and the claims of other clusters are new, and take about 500. The rules for lives, rotations, holed files and appends were kept whole, since each is a promise of the manual.
+- An open file that shrinks in its inode still continues its record, as `rsync --inplace` needs. A kill forgets up to three seconds of an open file's growth. In both cases a shorter copy can then pay.
+- Half-copied files are not in the ledger, so they hold only their own watcher.
+- The list of files that 0.9.0's `send --remove-sent` removed is not taken over. If a stopped watcher owed one, its day needs `send --done`.
+
+## Changed tests
+
+| Test | Change |
+| --- | --- |
+| `test_live_faults.py`, killed at any step | It killed before each write to the notes. It now kills before each acknowledgement, and inside and just after each transaction, and the dead watcher stores nothing on closing. Uploads, calls, renames and removals are as before |
+| `test_joined_notes.py`, now `test_changed_watchers.py` | Its expected failures pass. Two tests asked that a watcher sign off while another of its tap had an unsent file; they now ask that it wait just until that is sent. T726's test locks the ledger. The cases with imitated notes of 0.7.0 went |
+| `test_notes.py`, now `test_ledger.py` | Imitated old notes gave way to real ones. A second watcher shares the ledger, and is no longer locked out. Two hosts with one home have different taps |
+| `test_removal.py`, `test_done.py` | Notes without change times are now the real ones of 0.5.0. The test of a sign-off's fields for older nodes went |
+| `test_lost_files.py` | The ledger is read at the removal, where calls of `fsync` were counted |
+| `test_other_files.py`, `test_rotations.py`, `test_rotation.py` | A restart no longer sends kept files again, so the first touches its file. The second turns bundles off, and the third calls `rest` |
