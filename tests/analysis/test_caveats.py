@@ -234,7 +234,9 @@ def test_the_list_of_days_tells_of_each_days_gaps(start_cluster):
 def test_the_list_of_days_waits_for_an_outage_only_once():
     source = Mock(**{"manifest.side_effect": Unavailable("no node answers")})
     published = [DayInfo(f"2026-03-{number:02}", 1, 5) for number in range(1, 31)]
-    assert [caveat.kind for caveat in caveats_of_days(source, published)] == ["unchecked"] * 30
+    assert [
+        caveat.kind for caveat in caveats_of_days(source, {one.day: one.version for one in published})
+    ] == ["unchecked"] * 30
     assert source.manifest.call_count <= READERS
 
 

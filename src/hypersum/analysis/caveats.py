@@ -145,7 +145,7 @@ def gaps_of(
     starts = sorted(3600 * hour for hour in hours if hour - 1 not in hours)
     ends = sorted(3600 * (hour + 1) for hour in hours if hour + 1 not in hours)
     found = {}
-    for tap in sorted({*manifest.taps, *manifest.signed_off, *manifest.unsigned_taps}):
+    for tap in sorted({*manifest.taps, *manifest.signed_off, *manifest.unsigned_taps, *manifest.silent_taps}):
         has_sent = tap in manifest.taps and any(manifest.taps[tap].packets)
         past = [
             gap if gap.end_s <= now_s else replace(gap, end_s=reached_s)

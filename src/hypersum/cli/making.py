@@ -9,6 +9,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
+import msgspec
 import typer
 
 from hypersum.cli.common import (
@@ -244,13 +245,20 @@ def rebuild(day: Day, store: Store, timeout_s: Timeout = 3600, as_json: Json = F
 
 
 def _print_publication(cluster: "Cluster", status: "DayStatus", as_json: bool) -> None:
+    from hypersum.analysis.caveats import caveats
+    from hypersum.analysis.selection import Selection
+
     if status.unsigned_taps:
         note(f"{status.day} is not signed off by {', '.join(status.unsigned_taps)}")
+    manifest = cluster.manifest(status.day)
+    found = caveats(cluster, Selection((status.day,)), {status.day: manifest})
+    gaps = [caveat for caveat in found if caveat.kind == "gaps"]
+    for caveat in gaps:
+        note(caveat.text)
     if as_json:
-        print_json(status)
+        print_json(msgspec.structs.asdict(status) | ({"caveats": gaps} if gaps else {}))
     else:
-        manifest = cluster.manifest(status.day)  # The status counts receipts, and each append has one.
-        files = count_text(manifest.files, "file")
+        files = count_text(manifest.files, "file")  # The status counts receipts, and each append has one.
         print(f"{status.day} is published as version {manifest.version}, from {files}")
 
 

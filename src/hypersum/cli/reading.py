@@ -20,6 +20,7 @@ from hypersum.cli.common import (
     print_table,
     printable,
     told_caveats,
+    told_lacks,
 )
 from hypersum.cli.selection import (
     CELL_OPTIONS,
@@ -75,7 +76,7 @@ def days(store: Store, as_json: Json = False) -> None:
     if not as_json:  # It needn't wait for a year's manifests.
         print_table(("day", "version", "packets"), ((d.day, d.version, d.packets) for d in published))
     try:
-        for caveat in caveats_of_days(source, published):
+        for caveat in caveats_of_days(source, {one.day: one.version for one in published}):
             announce(caveat)
         if as_json:
             print_json(published)
@@ -130,8 +131,10 @@ def verify(
         elif report.ok:
             recounted = f", {count_text(report.recounted, 'capture')} counted again" if deep else ""
             recounted += "" if report.bytes is None else f", as do {report.bytes:,} bytes and their services"
+            lacks = any(caveat.day == day and caveat.text in told_lacks for caveat in told_caveats)
+            verdict = "holds all that was sent, but may be incomplete" if lacks else "is sound"
             print(
-                f"{day} version {report.version} is sound: {report.packets:,} packets in {report.tiles:,} "
+                f"{day} version {report.version} {verdict}: {report.packets:,} packets in {report.tiles:,} "
                 f"tiles match {count_text(report.receipts, 'receipt')}{recounted} (one copy of each was read)"
             )
     for problem in problems[1:]:

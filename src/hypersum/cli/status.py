@@ -1,6 +1,7 @@
 """`status`, `health` and `usage`."""
 
 import time
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import msgspec
@@ -21,11 +22,15 @@ from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
 
 if TYPE_CHECKING:
+    from hypersum.analysis.caveats import Caveat
     from hypersum.client.progress import Progress
     from hypersum.protocol.api import ClusterStatus, DayStatus
     from hypersum.protocol.copies import DayUsage
+    from hypersum.store.source import Source
 
 NODES_SHOWN = 40  # Of a larger cluster, only those that need attention are listed.
+DAYS_JUDGED = 7  # Without a day, `status` reads the caveats of so many of the latest publications.
+CAVEATS_PATIENCE_S = 2.0  # `status` is needed most while nodes are down, and then some manifests are too.
 HEALTH_PATIENCE_S = 8.0  # Monitoring systems commonly give a check ten seconds.
 
 
@@ -58,22 +63,38 @@ def status(
             _print_days(cluster.days)
         else:
             print_table(["day", "version", "packets"], map(msgspec.structs.astuple, source.days()))
+        if not as_json:
+            published = [one for one in (cluster.days if cluster else source.days()) if one.version]
+            for caveat in _caveats(store, source, {one.day: one.version for one in published[-DAYS_JUDGED:]}):
+                print(printable(caveat.text))
         return
     report = progress(source, day)
     state = None
     if isinstance(source, Cluster) and cluster and any(known.day == day for known in cluster.days):
         state = source.call(api.GetDay(day))
+    caveats = _caveats(store, source, {day: report.version} if report.version else {})
     if as_json:
-        fields = msgspec.structs.asdict(report)
+        fields = msgspec.structs.asdict(report) | ({"caveats": caveats} if caveats else {})
         if not windows:
             del fields["receipts"]
         return print_json(fields | {"status": state, "roster": cluster.roster if cluster else None})
     if cluster:
         _print_nodes(cluster)
     _print_progress(report, windows)
+    for caveat in caveats:
+        print(printable(caveat.text))
     if state:
         _print_waits(state)
         _print_first_close(state)
+
+
+def _caveats(store: Path, source: "Source", versions: dict[str, int]) -> "list[Caveat]":
+    """Return why these versions of days may be incomplete, as their readers are told."""
+    from hypersum.analysis.query.days import caveats_of_days
+    from hypersum.client.cluster import Cluster
+
+    brief = connect(store, CAVEATS_PATIENCE_S) if isinstance(source, Cluster) else source
+    return caveats_of_days(brief, versions)
 
 
 def _print_first_close(day: "DayStatus") -> None:

@@ -110,6 +110,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
     ] = {}  # Of the files of `lost`. A restore or an earlier release may omit some.
     off_site_files: bytes = b""  # A digest of the files of `off_site`, unless an earlier release let it go.
     writers: dict[str, int] = {}  # From its archive: those of the taps that have several.
+    unlisted_senders: tuple[str, ...] = ()  # The taps in its publication that were not listed.
 
     @property
     def newest(self) -> Snapshot | None:

@@ -179,6 +179,7 @@ class Manifest(Struct, frozen=True):
     writers: dict[str, int] = {}  # Nor these: each `tap add --writers`. Any other tap has one.
     other_lives: dict[str, int] = {}  # Nor this: where an archive has the day too, with how many packets.
     measured: Measured | None = None  # Never stored either: that of its `Snapshot`.
+    silent_taps: tuple[str, ...] = ()  # Unlisted taps that are in the day before, and not in this one.
     reach: dict[int, int] = {}  # Only in those of bytes: see `measuring.reach_of`.
 
     @property

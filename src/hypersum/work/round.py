@@ -269,6 +269,7 @@ class Round:
         version: int,
         unsigned_taps: Sequence[str] = (),
         signed_off: Sequence[str] = (),
+        silent_taps: Sequence[str] = (),
         now_s: float | None = None,
     ) -> tuple[Snapshot, Contents]:
         """Store the manifest, and return what the day's pointer should become."""
@@ -284,6 +285,7 @@ class Round:
             unsigned_taps=tuple(unsigned_taps),
             timeline=self.timeline,
             signed_off=tuple(signed_off),
+            silent_taps=tuple(silent_taps),
             rules=contents.rules,
             overlaps=contents.overlaps,
             left_out=contents.left_out,

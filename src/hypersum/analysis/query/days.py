@@ -1,32 +1,31 @@
 """Why the packets of a store's published days may not be all that there were."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping
 from itertools import chain
 
 from hypersum.analysis.caveats import Caveat, caveats
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.threads import each
 from hypersum.errors import HypersumError, Unavailable
-from hypersum.plan.manifest import DayInfo
 from hypersum.store.source import Source
 
 
-def caveats_of_days(source: Source, published: Sequence[DayInfo]) -> list[Caveat]:
-    """The list of days is still right while manifests can't be read, so an outage is waited for only once."""
+def caveats_of_days(source: Source, versions: Mapping[str, int]) -> list[Caveat]:
+    """Return the caveats of one version of each day. An outage is waited for only once, and is a caveat."""
     outages = list[Unavailable]()
 
     def unchecked(day: str, error: Exception) -> list[Caveat]:
         return [Caveat(day, "unchecked", f"{day} may be incomplete: its manifest wasn't read: {error}")]
 
-    def of_day(info: DayInfo) -> list[Caveat]:
+    def of_day(day: str) -> list[Caveat]:
         if outages:
-            return unchecked(info.day, outages[0])
+            return unchecked(day, outages[0])
         try:
-            manifest = source.manifest(info.day, version=info.version)
+            manifest = source.manifest(day, version=versions[day])
         except (HypersumError, OSError) as error:
             if isinstance(error, Unavailable):
                 outages.append(error)
-            return unchecked(info.day, error)
-        return caveats(source, Selection((info.day,)), {info.day: manifest})
+            return unchecked(day, error)
+        return caveats(source, Selection((day,)), {day: manifest})
 
-    return [caveat for caveat in chain(*each(of_day, published)) if caveat.is_shortfall]
+    return [caveat for caveat in chain(*each(of_day, list(versions))) if caveat.is_shortfall]

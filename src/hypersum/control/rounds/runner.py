@@ -26,7 +26,7 @@ from hypersum.errors import Corrupt, DiskFull, NotFound, Unavailable
 from hypersum.node.own_sums import OwnSums
 from hypersum.node.showing import Unreadable
 from hypersum.node.transport import first_answer
-from hypersum.periods import WHOLE_DAY
+from hypersum.periods import WHOLE_DAY, day_of, start_s
 from hypersum.plan import records
 from hypersum.plan.bands import Band, Worker
 from hypersum.plan.compaction import Compaction
@@ -230,6 +230,7 @@ class Runner:
             version=day.last_version + 1 if publishes else 0,
             unsigned_taps=[tap for tap in unsigned if tap in expected],
             signed_off=sorted(taps.difference(unsigned)),
+            silent_taps=[tap for tap in self._senders_before(name) if tap not in contents.taps],
             now_s=self._term.now_s(),
         )
         both: list[Awaitable[Any]] = [writing, show()]
@@ -267,6 +268,9 @@ class Runner:
         if not state.clock.agreed:  # One slow clock would cut short the time of the snapshot before.
             pointer = replace(pointer, committed_s=inf)
         index.point(name, pointer, round_.listed, running.compactions, self._term.now_s())
+        if pointer.version:
+            unlisted = tuple(sorted(contents.taps.keys() - state.listed_taps))
+            index.put(replace(index.day(name), unlisted_senders=unlisted))
         if pointer.version and not day.publication:
             slow = slowest(task for band in round_.bands for task in band.slowest.items())
             lacking = tuple(tap for tap in unsigned if tap in state.listed_taps)
@@ -291,6 +295,12 @@ class Runner:
             "snapshot",
             extra={"fields": fields | {"leaves": len(new.leaves), "seconds": round_.note("ended")}},
         )
+
+    def _senders_before(self, day: str) -> list[str]:
+        """Return the unlisted taps of the day before, but for those that an operator has retired."""
+        retired = {tap.name for tap in self._state.taps.values() if tap.set_s and not tap.listed}
+        before = self._index.day(day_of(start_s(day) // 3600 - 1))
+        return [tap for tap in before.unlisted_senders if tap not in retired]
 
     async def _add(self, running: Running, new_id: Callable[[], str]) -> tuple[Round, Gathered, Contents]:
         """Add the day's new receipts to its newest snapshot."""
