@@ -265,15 +265,14 @@ def test_what_a_filling_day_has_yet_to_receive_is_no_gap():
     assert caveat.gaps == {"east": [(60, 120)]}
 
 
-def test_capture_threads_get_no_warning_of_a_double_count(tmp_path):
+def test_declared_capture_threads_get_no_warning_of_a_double_count(tmp_path):
     (tmp_path / "east").mkdir()
     for thread, hour in product(range(1, 5), range(3)):
         (tmp_path / f"east/{thread}-{hour}.pcap").write_bytes(capture(DAY, hour, hour + 1, thread))
     store = "--store", tmp_path / "store"
-    assert run("build", tmp_path / "east", "--out", store[1]).err == ""
-    gap, line = run("taps", DAY, *store).err.splitlines()
+    assert run("build", tmp_path / "east", "--out", store[1], "--writers", 4).err == ""
+    [gap] = run("taps", DAY, *store).err.splitlines()
     assert run("manifest", DAY, *store).err == f"{gap}\n" and gap.endswith(" to 24:00:00 UTC")
-    assert line.startswith("east: some files cover the same time, as threads' do")
 
 
 @pytest.mark.parametrize("command", ["build", "send"])

@@ -41,8 +41,10 @@ def test_a_watcher_waits_a_while_for_the_packets_that_show_a_stray(tap, place, e
     assert tap.link.sent == [("a.pcap", 0, 30 if grows else early)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T707: a receipt is never judged again")
-def test_a_stray_in_an_early_copy_that_was_sent_hides_no_gap():
+@pytest.mark.parametrize("early", [2, 5, 9])
+@pytest.mark.parametrize("place", [0, 1])
+@pytest.mark.parametrize("stray", [19.99, 3, -5, 30])
+def test_a_stray_in_an_early_copy_that_was_sent_hides_no_gap(early, place, stray):
     packets = at(10, 2000, 3600)
-    packets[1:1] = at(19.99)
-    assert gaps_of([packets[:5], packets]) == gaps_of([packets])
+    packets[place:place] = at(stray)
+    assert gaps_of([packets[:early], packets]) == gaps_of([packets]) == [(0, 10), (11, 24)]

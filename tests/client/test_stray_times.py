@@ -188,20 +188,7 @@ def test_a_followed_file_covers_what_it_would_if_it_came_whole(appends, gaps):
     assert gaps_of([[packet for own in appends for packet in own]]) == gaps
 
 
-@pytest.mark.parametrize(
-    "count, each",
-    [
-        (120, 3),
-        (30, 30),
-        pytest.param(
-            30,
-            3,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="P701: they are few, and late"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("count, each", [(120, 3), (30, 30), (30, 3)])
 def test_a_link_that_comes_back_before_midnight_covers_its_time(count, each):
     late = at(23, count, 3599)
     appends = [at(18, 4000, 3600), *(late[first : first + each] for first in range(0, count, each))]
@@ -214,7 +201,6 @@ def test_a_few_packets_that_are_sent_as_they_come_cover_their_time(delay_s, end)
     assert gaps_of_appends(appends, delay_s)[0] == [(0, 18), *[(end, 24)] * (end < 24)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T703: only the later day hears of it")
 def test_a_followed_file_that_pauses_across_midnight_leaves_no_gap():
     early, late = at(23, 2000, 3000), at(24.2, 2000, 3000)
     assert gaps_of_appends([early, late])[0] == gaps_of([early + late])

@@ -14,8 +14,10 @@ from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import HypersumError
 from hypersum.forks import Lock
 from hypersum.periods import DAY_S, start_s
-from hypersum.plan.coverage import Coverage
-from hypersum.plan.manifest import Gap, Manifest, ReceiptList
+from hypersum.plan.coverage import WHOLE_DAY_GAP, Coverage
+from hypersum.plan.crowds import beyond
+from hypersum.plan.manifest import Crowd, Gap, Manifest, ReceiptList
+from hypersum.plan.strays import consecutive
 from hypersum.store.source import Source
 
 Kind = Literal[
@@ -26,6 +28,7 @@ Kind = Literal[
     "doubtful",
     "unsigned",
     "gaps",
+    "overlap",
     "unchecked",
     "other_life",
     "older_rule",
@@ -52,11 +55,17 @@ class Caveat(Struct, frozen=True, omit_defaults=True):
     text: str  # One line, which names only a few of many taps.
     taps: tuple[str, ...] = ()  # All that it is about.
     gaps: dict[str, list[tuple[int, int]]] = {}  # By tap. Half-open, in seconds from midnight.
+    overlaps: dict[str, list[tuple[int, int]]] = {}  # The same, where it has more files than writers.
 
     @property
     def is_shortfall(self) -> bool:
         """Whether the matrices may hold less than the whole day."""
-        return self.kind != "older_rule"
+        return self.kind not in ("older_rule", "overlap")
+
+    @property
+    def is_doubt(self) -> bool:
+        """Whether a count may be other than its reader expects, so that JSON must say so too."""
+        return self.kind not in ("older_rule", "so_far")
 
 
 def caveats(
@@ -104,6 +113,9 @@ def _of_day(source: Source, selection: Selection, manifest: Manifest, *, is_own:
         if gaps := {tap: own for tap, own in gaps.items() if tap in manifest.taps or tap not in unsigned}:
             times = {tap: [(gap.start_s, gap.end_s) for gap in own] for tap, own in gaps.items()}
             yield Caveat(day, "gaps", doubt + _gaps_text(day, gaps), tuple(gaps), times)
+    if crowds := overlaps_of(manifest, selection.hours_of(day)):
+        times = {tap: [(crowd.start_s, crowd.end_s) for crowd in own] for tap, own in crowds.items()}
+        yield Caveat(day, "overlap", _overlaps_text(manifest, crowds), tuple(crowds), overlaps=times)
     if min(manifest.rules, default=COUNTING_RULE) < COUNTING_RULE:
         rules = " and ".join(map(str, manifest.rules))
         text = f"{day} was counted by rule {rules}, and this release counts by {COUNTING_RULE}"
@@ -142,24 +154,41 @@ def gaps_of(
     stored = _gaps_from_receipts(source, manifest) if manifest.gaps is None else manifest.gaps
     # A file from the future has a wrong clock, and ends no gap.
     now_s = min(manifest.created_s - start_s(manifest.day), DAY_S - 1) if is_unfinished(manifest) else DAY_S
-    starts = sorted(3600 * hour for hour in hours if hour - 1 not in hours)
-    ends = sorted(3600 * (hour + 1) for hour in hours if hour + 1 not in hours)
-    found = {}
+    found, selected = {}, _stretches(hours)
     for tap in sorted({*manifest.taps, *manifest.signed_off, *manifest.unsigned_taps, *manifest.silent_taps}):
         has_sent = tap in manifest.taps and any(manifest.taps[tap].packets)
         past = [
             gap if gap.end_s <= now_s else replace(gap, end_s=reached_s)
-            for gap in (stored.get(tap, ()) if has_sent else [Gap(0, DAY_S, 1, 1)])
+            for gap in (stored.get(tap, ()) if has_sent else WHOLE_DAY_GAP)
             if gap.end_s <= now_s or gap.start_s + max(LAG_S, 4 * gap.edge_s) <= reached_s
         ]
         found[tap] = [
             Gap(max(gap.start_s, lo), min(gap.end_s, hi), gap.lacking, gap.writers)
             for gap in past
             if gap.length_s > manifest.silences.get(tap, 0)
-            for lo, hi in zip(starts, ends, strict=True)
+            for lo, hi in selected
             if lo < gap.end_s - gap.edge_s and gap.start_s + gap.edge_s < hi
         ]
     return {tap: gaps for tap, gaps in found.items() if gaps}
+
+
+def overlaps_of(manifest: Manifest, hours: Sequence[int]) -> dict[str, list[Crowd]]:
+    """Return when each tap that does so has more files than writers in these hours, cut to them."""
+    found = {}
+    for tap, crowds in manifest.crowds.items():
+        cut = (
+            Crowd(max(crowd.start_s, lo), min(crowd.end_s, hi), crowd.files)
+            for crowd in crowds
+            for lo, hi in _stretches(hours)
+            if lo < crowd.end_s and crowd.start_s < hi
+        )
+        found[tap] = beyond(cut, manifest.writers.get(tap, 1))
+    return {tap: crowds for tap, crowds in found.items() if crowds}
+
+
+def _stretches(hours: Sequence[int]) -> list[tuple[int, int]]:
+    """Return the seconds at which each run of consecutive hours starts and ends."""
+    return [(3600 * run[0], 3600 * (run[-1] + 1)) for run in consecutive(sorted(hours))]
 
 
 def _gaps_from_receipts(source: Source, manifest: Manifest) -> Mapping[str, tuple[Gap, ...]]:
@@ -193,6 +222,27 @@ def _tap_text(tap: str, gaps: Sequence[Gap]) -> str:
     more = len(gaps) - len(shown)
     rest = f", and has {more:,} more gap{'s' * (more != 1)}" * bool(more)
     return f"{tap} has no file {f'of {what} ' * (writers > 1)}{times} UTC{rest}"
+
+
+def _overlaps_text(manifest: Manifest, crowds: Mapping[str, Sequence[Crowd]]) -> str:
+    """Name the longest overlaps of the taps that have the most."""
+    worst = sorted(crowds, key=lambda tap: sum(crowd.start_s - crowd.end_s for crowd in crowds[tap]))
+    parts = []
+    for tap in worst[:GAPPED_TAPS_SHOWN]:
+        own, writers = crowds[tap], manifest.writers.get(tap, 1)
+        shown = sorted(sorted(own, key=lambda crowd: crowd.start_s - crowd.end_s)[:GAPS_SHOWN])
+        times = " and ".join(f"from {_clock_text(one.start_s)} to {_clock_text(one.end_s)}" for one in shown)
+        more, declared = len(own) - len(shown), f"{writers} writers" if writers > 1 else "one writer"
+        parts.append(
+            f"{tap} has more files than its {declared} {times} UTC"
+            + f" and at {more:,} more time{'s' * (more != 1)}" * bool(more)
+            + f", up to {max(crowd.files for crowd in own):,} at once"
+        )
+    if more := len(worst[GAPPED_TAPS_SHOWN:]):
+        parts.append(f"so {'has' if more == 1 else 'have'} {more:,} more tap{'s' * (more != 1)}")
+    command = "tap add" if manifest.of_cluster else "build"
+    advice = f"If those are a tap's threads or interfaces, declare them with `hypersum {command} --writers N`"
+    return f"{manifest.day} may count some packets twice: {'; '.join(parts)}. {advice}"
 
 
 def spans_text(spans: Sequence[tuple[int, int]]) -> str:

@@ -109,7 +109,7 @@ def print_json_chunks(chunks: Iterable[bytes]) -> None:
 
 def _doubts(day: object) -> "list[Caveat]":
     """Return the caveats that JSON holds: those of one day, or with None those of all."""
-    doubts = (caveat for caveat in told_caveats if caveat.is_shortfall and caveat.kind != "so_far")
+    doubts = (caveat for caveat in told_caveats if caveat.is_doubt)
     return [caveat for caveat in doubts if day in (None, caveat.day)]
 
 

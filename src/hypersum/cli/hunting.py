@@ -319,22 +319,23 @@ def _follow(choice: Choice, findings: "Search", files: "SiteFiles", state: Path,
 
 @selects(without=CELL_OPTIONS)
 def taps(view: "View", as_json: Json = False) -> None:
-    """Show each tap's packets by hour, its gaps and its clock skew."""
+    """Show each tap's packets by hour, its writers, its gaps, its overlaps and its clock skew."""
     from hypersum.analysis.caveats import spans_text
     from hypersum.analysis.query.taps import taps as report
     from hypersum.capture.tunnels import tunnel_notice
 
     reports = report(view)
     for tap in reports:
-        for file, other in tap.overlaps[:1]:
-            note(f"{tap.tap}: some files cover the same time, as threads' do, such as {file} and {other}")
         if notice := tunnel_notice(tap.tunnelled, sum(tap.hours)):
             note(f"{tap.tap}: {notice}")
     if as_json:
         print_json(reports)
         return
-    rows = ((r.day, r.tap, r.files, r.packets, r.skew_s, spans_text(r.gaps)) for r in reports)
-    print_table(("day", "tap", "files", "packets", "skew (s)", "gaps"), rows)
+    rows = (
+        (r.day, r.tap, r.writers, r.files, r.packets, r.skew_s, spans_text(r.gaps), spans_text(r.overlaps))
+        for r in reports
+    )
+    print_table(("day", "tap", "writers", "files", "packets", "skew (s)", "gaps", "overlaps"), rows)
     print()
     hours = sorted({hour for day in view.manifests for hour in view.selection.hours_of(day)})
     print_table(

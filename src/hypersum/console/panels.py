@@ -180,7 +180,7 @@ def changes(view: View, against: View, query: Query) -> object:
 
 def with_caveats(answer: object, sides: list[View]) -> object:
     """Add `caveats` as `--json` does: to the object, or to a list's first."""
-    notes = [note for side in sides for note in side.notes() if note.is_shortfall and note.kind != "so_far"]
+    notes = [note for side in sides for note in side.notes() if note.is_doubt]
     notes += unlike_sides(*sides) if len(sides) > 1 else ()
     if not (notes and answer):
         return answer

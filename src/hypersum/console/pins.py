@@ -132,6 +132,7 @@ def view_id(view: View) -> str:
     """Name its own snapshots. A withdrawn sign-off or a doubt changes no cell, but caveats and findings."""
     marks = [
         (m.day, m.version, m.cutoff, m.created_s, m.unsigned_taps, m.doubtful, m.silences, m.other_lives)
+        + (m.writers,) * bool(m.crowds)
         for m in view.manifests.values()
     ]
     return sha256(repr(marks).encode()).hexdigest()

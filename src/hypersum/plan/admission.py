@@ -280,13 +280,11 @@ def judge_by_day(
         guard = Guard(offer, receipts, around, listed_taps)
         if suspicion := (yield from guard.suspicion(is_excused=is_excused)):
             return Decision(Verdict(suspicion=suspicion))
-    receipts = {name: replace(new, overlaps=ledgers[name].overlaps(new)) for name, new in receipts.items()}
     added += receipts.values()
     if not offer.restored:
         _require_same_dating(offer, receipts, around)
-    overlaps = dict.fromkeys(name for receipt in added for name in receipt.overlaps)
     lives = ((name, day.last_deletion) for name, (day, _, _) in days.items() if day.last_deletion)
-    ack = Ack.of(segment, sum(receipt.packets for receipt in added), overlaps, lives)
+    ack = Ack.of(segment, sum(receipt.packets for receipt in added), lives)
     uncredited = (
         name
         for (name, ledger), index in zip(ledgers.items(), indexes, strict=True)

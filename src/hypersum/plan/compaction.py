@@ -11,7 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.plan.day import Day
-from hypersum.plan.ledger import MAX_OVERLAPS, Ledger
+from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import VOID, Comparison, Receipt, Segment
 from hypersum.plan.stored import agree, join_hours
 
@@ -97,7 +97,6 @@ def compaction(ledger: Ledger, day: Day, indexes: Sequence[int], segment: Segmen
         first=first.first,
         hours=join_hours(hour for member in members for hour in member.hours),
         rules=first.rules,
-        overlaps=tuple(dict.fromkeys(name for member in members for name in member.overlaps))[:MAX_OVERLAPS],
         compacts_from=first.compacts_from or indexes[0] + 1,
     )
     again = receipt.adding(first.first, segment.pieces)

@@ -1,34 +1,35 @@
-"""The stretches of a day that a tap's files don't cover. A lost file must lie in one of them.
+"""The stretches of a day that a tap's files don't cover, and those that several of them do.
 
-A file covers the time from its first packet to its last, without those of `strays.py`. A tap has as many
-writers as it had files open at once for three hours, or for half the time that it had any. `stretches.py`
-judges the times with fewer.
+A lost file must lie in one of the first. A file covers the time of its track (`tracks.py`). For gaps, a tap
+has as many writers as it had files open at once for three hours, or for half the time that it had any.
+`stretches.py` judges the times with fewer files, and `crowds.py` finds those with several.
 
 A tap's day is gone through in steps, and what was known after each is kept. New receipts repeat only the
 steps that they can change, so a round's work follows its own receipts, and their order changes no result.
 """
 
 from bisect import bisect_left, insort
-from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections import ChainMap, defaultdict
+from collections.abc import Container, Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from operator import attrgetter, itemgetter
 from typing import TypeVar
 
 from msgspec import Struct
 
-from hypersum.capture.census import SHARED_START
+from hypersum.capture.census import SHARED_START, Span
 from hypersum.capture.holes import within
-from hypersum.capture.sample import HOUR_US
 from hypersum.periods import DAY_S, start_s
-from hypersum.plan.file_runs import real_days
-from hypersum.plan.manifest import Gap
-from hypersum.plan.receipt import Common, Parent, Receipt, Segment
-from hypersum.plan.strays import BURST, ELSEWHERE, SMALLER, number_of, numbers_of
+from hypersum.plan.crowds import Crowding
+from hypersum.plan.manifest import Crowd, Gap
+from hypersum.plan.receipt import VOID, Common, Receipt, Segment
+from hypersum.plan.strays import number_of
 from hypersum.plan.stretches import BEGINS, Edge, File, Habits, Pace, Run, Sweep, edges_of, mirrored
+from hypersum.plan.tracks import Track, with_receipt
 
 WRITERS_S = 3 * 3600  # More than a restart, or a clock that is set back by an hour, makes files overlap.
 STEP_S = 600
+WHOLE_DAY_GAP = (Gap(0, DAY_S, 1, 1),)  # Of a tap that has no file, or only strays.
 ROTATION_BITS = 4  # The usual file's length is rounded down to so many, since a change repeats every step.
 
 Part = tuple[int, Common]  # The end of a hole, and a file that has some of its packets.
@@ -66,7 +67,7 @@ class _Step(Struct, frozen=True, gc=False):
 class _Tap(Struct, frozen=True):
     """One tap's files, in the orders that are needed, and what each step has made of them."""
 
-    files: Mapping[bytes, File] = {}  # By what `_file_of` calls them.
+    files: Mapping[bytes, File] = {}  # By what `_name_of` calls them.
     beginning: Sequence[File] = ()
     ending: Sequence[tuple[int, File]] = ()  # By the second after their last, when the next one is due.
     lengths_s: Sequence[int] = ()
@@ -74,20 +75,22 @@ class _Tap(Struct, frozen=True):
     steps: Sequence[_Step] = (_Step(0),)  # Midnight, and then those in which a file begins or ends.
     sweeps: Sequence[Sweep] = ()  # One for each step.
 
-    def adding(self, arrived: Iterable[tuple[bytes, File]], gone: Collection[bytes] = ()) -> "_Tap":
-        """The files that are `gone` arrive again, as parts of others."""
-        changed: dict[bytes, File] = {}
-        for head, file in arrived:
-            known = changed.get(head) or self.files.get(head)
-            changed[head] = known.joined(file) if known else file
-        both = [self.files[head] for head in (*changed, *gone) if head in self.files], list(changed.values())
+    def replacing(self, changed: Mapping[bytes, File | None]) -> "_Tap":
+        """Return it with these in place of the files of their names. None takes a file away."""
+        changed = {name: file for name, file in changed.items() if file != self.files.get(name)}
+        named = {**self.files, **{name: file for name, file in changed.items() if file}}
+        for name in (name for name, file in changed.items() if not file):
+            del named[name]
+        if not (changed and named):
+            return self if named else _Tap()
+        both = [self.files[name] for name in changed if name in self.files], [*filter(None, changed.values())]
         runs = [[run for file in files for run in file.hours] for files in both]
         beginning = _replaced(self.beginning, *both)
         ending = _replaced(self.ending, *([(file.last_s + 1, file) for file in files] for files in both))
         lengths_s = _replaced(self.lengths_s, *([f.last_s - f.first_s for f in files] for files in both))
         pace = Pace(_replaced(self.pace.runs, *runs), _replaced(self.pace.backwards, *map(mirrored, runs)))
 
-        from_s = min(file.first_s for file in changed.values())
+        from_s = min(file.first_s for files in both for file in files)
         steps = list(self.steps[: bisect_left(self.steps, from_s + 1, key=attrgetter("until_s"))])
         kept = min(len(steps), bisect_left(self.sweeps, from_s, key=attrgetter("read_s")))
         _step_on(steps, beginning, ending)
@@ -96,9 +99,6 @@ class _Tap(Struct, frozen=True):
         sweeps = list(self.sweeps[:kept]) if goes_on else [Sweep.at_midnight(habits)]
         for step in steps[len(sweeps) :]:
             sweeps.append(sweeps[-1].after(step.edges, step.seamless, pace))
-        named = {**self.files, **changed}
-        for head in gone:
-            del named[head]
         return _Tap(named, beginning, ending, lengths_s, pace, steps, sweeps)
 
 
@@ -132,46 +132,37 @@ def _rounded(length_s: int) -> int:
     return length_s >> dropped << dropped
 
 
-def _file_of(receipt: Receipt, grown: dict[bytes, bytes]) -> bytes:
-    """Name a file by its `start`, since all may begin with one filler, or else by its first packet and time.
+def _name_of(receipt: Receipt, grown: dict[bytes, bytes], known: Container[bytes]) -> bytes:
+    """Name a file by its `start`, since all may begin with one filler, or else by its key.
 
-    One that was taken while it was too short for a `start` keeps its name, which `grown` notes.
+    One that was taken while it was too short for a `start` keeps that first name, which `grown` notes.
     """
     segment = receipt.segment
-    if segment.old or segment.parent or (segment.start and not 0 < receipt.first <= SHARED_START):
-        return grown.get(segment.file, segment.file)
-    first_s = min(hour.first_s for hour in segment.census.hours if hour.epoch_hour not in receipt.strays)
-    name = b"%b@%d" % (segment.head, first_s)
-    known_as = segment.start or segment.key.encode()
-    return name if _whole(name, grown) == known_as else grown.setdefault(known_as, name)
+    if segment.old or segment.parent:
+        return _whole(segment.file, grown)
+    key = segment.key.encode()
+    name = _whole(segment.start or key, grown)
+    if name in known or (segment.start and not 0 < receipt.first <= SHARED_START):
+        return name
+    ends = receipt.first or segment.end, segment.end
+    copies = (_whole(fact.other.encode(), grown) for fact in segment.comparisons if fact.shared in ends)
+    whole = next((copy for copy in copies if copy in known), name)
+    grown.update({alias: whole for alias in (key, name) if alias != whole})
+    return whole
 
 
-def _goes_on_from(parent: Parent, day: int) -> bool:
-    """Whether an append is the first to take its file from that day into the next. Strays take it nowhere."""
-    both = day, day + 1
-    days = real_days(parent.runs, both) if parent.runs else numbers_of((*dict(parent.days),))
-    return days.intersection(both) == {day}
-
-
-def _doubted_days(receipt: Receipt, before: int, after: int) -> set[int]:
-    """Return the days next to its own from which strays may part its file, unless its sample rules that out.
-
-    Releases before 0.8.0 didn't note strays. If the file does cross there, its packets reach midnight anyway.
-    """
-    own = receipt.segment
-    if own.separate is not None or own.parent or not receipt.other_days:
-        return set()
-    if SMALLER * min(sizes := (own.elsewhere, own.end - own.elsewhere)) > max(sizes):
-        return set()
-    days = {before, after}.intersection(numbers_of(receipt.other_days))
-    if sample := own.census.sample:
-        days -= {before} if sample.first_us // HOUR_US == 24 * before + 23 else set()
-        days -= {after} if sample.last_us // HOUR_US == 24 * after else set()
-    return days
-
-
-def _is_a_few_of_many(segment: Segment) -> bool:
-    return segment.end - segment.elsewhere < min(BURST, segment.elsewhere)
+def _file_of(tracks: Iterable[Track], midnight: int) -> File | None:
+    """Join the tracks of files that begin alike. They would otherwise pass for several writers'."""
+    whole = None
+    for track in tracks:
+        if hours := tuple((h.first_s - midnight, h.last_s - midnight, h.packets) for h in track.real_hours):
+            times_s = (
+                0 if track.reach.before else hours[0][0],
+                DAY_S - 1 if track.reach.after else hours[-1][1],
+            )
+            file = File(*times_s, sum(run[2] for run in hours), hours)
+            whole = whole.joined(file) if whole else file
+    return whole
 
 
 def _whole(name: bytes, grown: Mapping[bytes, bytes]) -> bytes:
@@ -200,52 +191,46 @@ def _parts_inside(segment: Segment, last_parts: dict[bytes, tuple[Part, ...]]) -
 
 @dataclass(frozen=True)
 class Coverage:
-    """Some receipts' files and gaps, by tap."""
+    """Some receipts' files, with the gaps between them and the times that several cover. All is by tap."""
 
+    tracks: Mapping[str, Mapping[bytes, tuple[Track, ...]]] = field(default_factory=dict)  # By `_name_of`.
     taps: Mapping[str, _Tap] = field(default_factory=dict)
+    crowding: Mapping[str, Crowding] = field(default_factory=dict)
     gaps: Mapping[str, tuple[Gap, ...]] = field(default_factory=dict)  # Only of the taps that have some.
-    grown: Mapping[bytes, bytes] = field(default_factory=dict)  # See `_file_of` and `_whole`.
+    grown: Mapping[bytes, bytes] = field(default_factory=dict)  # See `_name_of` and `_whole`.
     last_parts: Mapping[bytes, tuple[Part, ...]] = field(default_factory=dict)  # See `_parts_inside`.
 
+    @property
+    def crowds(self) -> dict[str, tuple[Crowd, ...]]:
+        """Those of the taps that have some."""
+        return {tap: own.crowds for tap, own in sorted(self.crowding.items()) if own.crowds}
+
     def adding(self, day: str, receipts: Iterable[Receipt]) -> "Coverage":
-        midnight = start_s(day)
-        before, after = number_of(day) - 1, number_of(day) + 1
-        arrived: dict[str, list[tuple[bytes, File]]] = defaultdict(list)
-        grown, gone = dict(self.grown), defaultdict[str, list[bytes]](list)
-        unheard = dict[str, tuple[Gap, ...]]()  # The taps that have only strays, unless a file follows.
-        last_parts = dict(self.last_parts)
-        for receipt in receipts:
-            inside = _parts_inside(segment := receipt.segment, last_parts)
-            doubted = _doubted_days(receipt, before, after)
-            if not (main := receipt.covered_hours) or (doubted and _is_a_few_of_many(segment)):
-                if receipt.hours and receipt.segment.tap not in self.taps:
-                    unheard[receipt.segment.tap] = (Gap(0, DAY_S, 1, 1),)
+        grown, last_parts = dict(self.grown), dict(self.last_parts)
+        changed: dict[str, ChainMap[bytes, tuple[Track, ...]]] = {}  # Each one's first map has the changes.
+        for receipt in (receipt for receipt in receipts if receipt is not VOID):
+            if (tap := receipt.tap) not in changed:
+                changed[tap] = ChainMap({}, dict(self.tracks.get(tap, {})))
+            name = _name_of(receipt, grown, own := changed[tap])
+            inside = _parts_inside(receipt.segment, last_parts)
+            if not (tracks := with_receipt(own.get(name, ()), receipt, number_of(day))):
                 continue
-            days = () if ELSEWHERE in receipt.strays else segment.strays.real(receipt.other_days)
-            others, name = set(map(number_of, days)), _whole(_file_of(receipt, grown), grown)
-            others -= doubted
-            if segment.parent and _goes_on_from(segment.parent, before):
-                others.add(before)
-            if segment.holes:  # At a midnight in a hole, the other file is open.
-                own = [hour for hour in segment.census.hours if hour.epoch_hour not in receipt.strays]
-                others -= {before} if own[0].first_s < main[0].first_s else set()
-                others -= {after} if own[-1].last_s > main[-1].last_s else set()
-            hours = sorted([(h.first_s - midnight, h.last_s - midnight, h.packets) for h in main])
-            times_s = 0 if before in others else hours[0][0], DAY_S - 1 if after in others else hours[-1][1]
-            arrived[tap := segment.tap].append(
-                (name, File(*times_s, sum([run[2] for run in hours]), tuple(hours)))
-            )
-            for part in {_whole(grown.get(one.other.encode(), one.file), grown) for one in inside} - {name}:
-                grown[part] = name
-                if tap in self.taps and part in self.taps[tap].files:
-                    gone[tap].append(part)
-                    arrived[tap].append((name, self.taps[tap].files[part]))
-        changed = {
-            tap: self.taps.get(tap, _Tap()).adding(
-                [(_whole(name, grown), file) for name, file in files], gone[tap]
-            )
-            for tap, files in arrived.items()
-        }
-        gaps = {**self.gaps, **unheard, **{tap: own.sweeps[-1].gaps() for tap, own in changed.items()}}
+            for part in sorted(
+                {_whole(grown.get(one.other.encode(), one.file), grown) for one in inside} - {name}
+            ):
+                grown[part], tracks, own[part] = name, (*tracks, *own.get(part, ())), ()
+            own[name] = tracks
+        every, taps, crowding, gaps = dict(self.tracks), dict(self.taps), dict(self.crowding), dict(self.gaps)
+        for tap, (new, old) in ((tap, own.maps) for tap, own in changed.items() if own.maps[0]):
+            files = {name: _file_of(tracks, start_s(day)) for name, tracks in new.items()}
+            taps[tap] = taps.get(tap, _Tap()).replacing(files)
+            gaps[tap] = taps[tap].sweeps[-1].gaps() if taps[tap].files else WHOLE_DAY_GAP
+            spans: dict[Hashable, Span | None] = {}
+            for name, tracks in new.items():
+                spans |= {(name, at): None for at in range(len(old.get(name, ())))}
+                spans |= {(name, at): track.span for at, track in enumerate(tracks)}
+            crowding[tap] = crowding.get(tap, Crowding()).replacing(spans)
+            old.update(new)
+            every[tap] = old
         gaps = {tap: gaps[tap] for tap in sorted(gaps) if gaps[tap]}
-        return Coverage({**self.taps, **changed}, gaps, grown, last_parts)
+        return Coverage(every, taps, crowding, gaps, grown, last_parts)

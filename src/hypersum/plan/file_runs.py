@@ -1,22 +1,22 @@
-"""A followed file's runs of consecutive hours, by which an append's times are judged as a whole file's are.
+"""A followed file's runs of consecutive hours, by which its appends are judged as the whole file would be.
 
-An append alone can't show that it has nothing but strays. So each acknowledgement gives the file's runs so
-far, and the next append brings them back. See `strays.py` for the rule.
+An append alone can't show which of its file's times are stray. So each acknowledgement gives the file's runs
+so far, and the next append brings them back. See `strays.py` for the rule.
 """
 
 from collections.abc import Sequence
 
 from hypersum.capture.census import HourCount
 from hypersum.periods import DAY_S
-from hypersum.plan.strays import may_be_burst, stray_hours
+from hypersum.plan.strays import Reach, stray_hours
 
 Runs = tuple[tuple[int, int, int], ...]  # Each one's first and last epoch hour, and its packets. They rise.
 MOST_RUNS = 16
 LIVE_S = 300  # A time that the cluster's clock bears out so nearly is no stray.
-RESUMED = 100  # A run that is still growing counts from so many packets on, since none is judged again.
 
 
 def runs_with(runs: Runs, hours: Sequence[HourCount]) -> Runs:
+    """Return a file's runs once it has these hours too."""
     joined = list[tuple[int, int, int]]()
     for first, last, packets in sorted((*runs, *((h.epoch_hour, h.epoch_hour, h.packets) for h in hours))):
         if joined and first <= joined[-1][1] + 1:
@@ -33,24 +33,31 @@ def kept_runs(runs: Runs, hours: Sequence[HourCount]) -> Runs:
     return tuple(sorted(ranked[-MOST_RUNS:]))
 
 
-def real_runs(runs: Runs) -> Runs:
+def live_hours(hours: Sequence[HourCount], received_s: float) -> list[int]:
+    """Return the epoch hours whose last packets reached the cluster at about their own time."""
+    return [h.epoch_hour for h in hours if h.last_s >= DAY_S and abs(received_s - h.last_s) <= LIVE_S]
+
+
+def real_runs(runs: Runs, live: Sequence[int] = ()) -> Runs:
+    """Return those that aren't stray, or have one of the `live` hours."""
     if len(runs) < 2:
         return runs
     strays = stray_hours(tuple(HourCount(last, packets, 0, (), 0, 0) for _, last, packets in runs))
-    return tuple(run for run in runs if run[1] not in strays or (run[2] >= RESUMED and run[1] >= 24))
+    return tuple(run for run in runs if run[1] not in strays or any(run[0] <= at <= run[1] for at in live))
 
 
-def strays_among(runs: Runs, hours: Sequence[HourCount], received_s: float) -> frozenset[int]:
-    """Return those of an append's hours that are stray in its file so far, and can't be real traffic."""
-    real = real_runs(runs_with(runs, hours))
-    doubted = (hour for hour in hours if hour.last_s < DAY_S or abs(received_s - hour.last_s) > LIVE_S)
-    few = (hour.epoch_hour for hour in doubted if not may_be_burst(hour))
-    return frozenset(hour for hour in few if not any(first <= hour <= last for first, last, _ in real))
+def reach_in(real: Runs, day: int) -> Reach:
+    """Return what a file with these real runs covers of the day with this number."""
 
+    def hours_in(day: int) -> tuple[int, ...]:
+        each = (range(max(first, 24 * day), min(last + 1, 24 * day + 24)) for first, last, _ in real)
+        return tuple(hour for own in each for hour in own)
 
-def real_days(runs: Runs, among: Sequence[int]) -> set[int]:
-    """Return those of some days' numbers in which a file has more than strays."""
-    return {day for first, last, _ in real_runs(runs) for day in among if first // 24 <= day <= last // 24}
+    return (
+        Reach(hours, bool(hours_in(day - 1)), bool(hours_in(day + 1)))
+        if (hours := hours_in(day))
+        else Reach()
+    )
 
 
 def are_sound(runs: Runs, packets: int) -> bool:

@@ -11,24 +11,12 @@ A copy or a merge of counted files gets no receipt: see `guard.py`.
 from bisect import bisect_left, insort
 from collections import defaultdict
 from collections.abc import Collection, Container, Iterable, Mapping, Sequence
-from itertools import product, takewhile
-from typing import NamedTuple
+from itertools import product
 
 from hypersum.capture.census import SHARED_START, HourCount
 from hypersum.plan.receipt import VOID, Common, Receipt, Segment
 
-ROTATION_S = 2  # A tap's consecutive files may share this much time.
-MAX_OVERLAPS = 3  # Named in one receipt.
 _Times = list[tuple[int, int, int]]  # The last second, the first second and the index of receipts, in order.
-
-
-class _Span(NamedTuple):
-    """The time in one hour that a file's packets cover."""
-
-    first_s: int
-    last_s: int
-    file: bytes
-    name: str
 
 
 class Ledger:
@@ -46,7 +34,6 @@ class Ledger:
         self._families: dict[bytes, list[int]] = defaultdict(list)
         self._times: dict[tuple[str, int], _Times] = defaultdict(list)  # By tap and hour.
         self._shared: dict[str, dict[str, int]] = {}  # The comparisons, by key and both ways round.
-        self._spans: dict[tuple[str, int], dict[bytes | str, _Span]] = defaultdict(dict)  # By tap and hour.
         for receipt in receipts:
             self.append(receipt)
 
@@ -67,7 +54,6 @@ class Ledger:
         if segment.parent:
             self.chains.add(segment.head)
         self._indexes[key := segment.key] = index
-        strays = receipt.strays
         for hour in segment.census.hours:
             insort(self._times[segment.tap, hour.epoch_hour], (hour.last_s, hour.first_s, index))
         self.taps.add(segment.tap)
@@ -85,12 +71,6 @@ class Ledger:
             if fact.shared and fact.other != key:
                 self._shared.setdefault(key, {})[fact.other] = fact.shared
                 self._shared.setdefault(fact.other, {})[key] = fact.shared
-        file = segment.file if segment.parent else key  # All of a file's appends have one span.
-        for hour in (hour for hour in receipt.hours if hour.epoch_hour not in strays):
-            spans = self._spans[segment.tap, hour.epoch_hour]
-            own = spans.get(file, hour)
-            times_s = min(own.first_s, hour.first_s), max(own.last_s, hour.last_s)
-            spans[file] = _Span(*times_s, segment.file, segment.name)
 
     def relocate(self, index: int, copy: Segment) -> None:
         self.receipts[index] = self.receipts[index].relocated(copy)
@@ -234,17 +214,3 @@ class Ledger:
             if any(self.shared_with(self.receipts[other].segment.key) for other in later):
                 found.update(later)
         return found
-
-    def overlaps(self, receipt: Receipt) -> tuple[str, ...]:
-        """Name the tap's files whose packets fall in the same time, which rotation can't explain."""
-        names = (
-            span.name
-            for hour in receipt.main_hours
-            for span in self._spans.get((receipt.tap, hour.epoch_hour), {}).values()
-            if min(span.last_s, hour.last_s) - max(span.first_s, hour.first_s) > ROTATION_S
-            if span.file not in (receipt.segment.file, receipt.segment.head)
-        )
-        found: dict[str, None] = {}
-        for name in takewhile(lambda _: len(found) < MAX_OVERLAPS, names):
-            found[name] = None
-        return tuple(found)

@@ -124,12 +124,12 @@ class ReceiptList(Struct, frozen=True, array_like=True):
     count: int
 
 
-class Overlap(Struct, frozen=True):
-    """Two files of a tap that cover the same time, as those of its capture threads do."""
+class Crowd(Struct, frozen=True, order=True, array_like=True, gc=False):
+    """A stretch of a day in which so many of a tap's files cover one instant: see `plan/crowds.py`."""
 
-    tap: str
-    file: str
-    other: str
+    start_s: int  # From midnight.
+    end_s: int  # Half-open.
+    files: int
 
 
 class Gap(Struct, frozen=True, array_like=True, gc=False):
@@ -168,7 +168,7 @@ class Manifest(Struct, frozen=True):
     timeline: dict[str, float]  # Seconds from the request to the end of each step.
     signed_off: tuple[str, ...] = ()  # The taps that had.
     rules: tuple[int, ...] = ()  # The counting rules of its packets.
-    overlaps: tuple[Overlap, ...] = ()
+    crowds: dict[str, tuple[Crowd, ...]] = {}  # Of the taps that have some. None has before release 0.10.0.
     left_out: tuple[int, ...] = ()  # The numbers of lost receipts. A publication has none.
     doubtful: bool = False  # Never stored: a cluster's reader sets it if the day may lack captures.
     format: int = FORMAT_VERSION

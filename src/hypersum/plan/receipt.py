@@ -14,7 +14,7 @@ from hypersum.capture.census import ONLY_PACKETS, WINDOW_PACKETS, HourCount, Kin
 from hypersum.capture.holes import Holes, within
 from hypersum.capture.sample import NEVER_US, US
 from hypersum.periods import day_of
-from hypersum.plan.file_runs import Runs, kept_runs, strays_among
+from hypersum.plan.file_runs import Runs, kept_runs, live_hours, reach_in, real_runs, runs_with
 from hypersum.plan.stored import PackedPieces, Piece, Stored, join_hours, pack, unpack
 from hypersum.plan.strays import Strays, number_of, stray_hours, strays_by_day
 
@@ -181,11 +181,18 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
         return tuple(hour for hour in self.census.hours if hour.epoch_hour not in strays)
 
     @property
+    def real_runs(self) -> Runs:
+        """Those of an append's file so far that aren't stray. A copy that lacks some of its days has none."""
+        if not (self.parent and self.parent.runs) or self.elsewhere:
+            return ()
+        hours = self.census.hours
+        return real_runs(runs_with(self.parent.runs, hours), live_hours(hours, self.received_s))
+
+    @property
     def strays_so_far(self) -> frozenset[int]:
         """An append's hours that are stray in its file. If it has several days, `strays` has them."""
-        if not (self.parent and self.parent.runs) or self.elsewhere:
-            return frozenset()
-        return strays_among(self.parent.runs, self.census.hours, self.received_s)
+        real, hours = self.real_runs, (hour.epoch_hour for hour in self.census.hours)
+        return frozenset(at for at in hours if real and not any(lo <= at <= hi for lo, hi, _ in real))
 
     @property
     def elsewhere(self) -> int:
@@ -242,6 +249,8 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
         if len(days) < 2 or self.elsewhere:  # A restore may offer only some of its days.
             return ((day, self._part(day) if len(days) > 1 else self.within(day)) for day in days)
         strays = strays_by_day(self.census.hours, before=self.first, known=self.strays_so_far)
+        if real := self.real_runs:
+            strays = {day: replace(own, reach=reach_in(real, day)) for day, own in strays.items()}
         return ((day, replace(self._part(day), strays=strays[number_of(day)])) for day in days)
 
     def _part(self, day: str) -> "Segment":
@@ -274,7 +283,6 @@ class Receipt(Struct, frozen=True, gc=False):
     hours: tuple[HourCount, ...]  # Of the packets that it adds.
     rules: tuple[int, ...]  # The counting rules that gave those.
     other_days: tuple[str, ...] = ()
-    overlaps: tuple[str, ...] = ()  # The tap's earlier files that cover the same time with other packets.
     compacts_from: int = 0  # It stands for the receipts of its capture from this number up to its own.
     resent: bool = False  # Its bytes are those of a later upload, which added nothing.
 
@@ -362,7 +370,6 @@ class Ack(Struct, frozen=True):
     unaddressed: dict[str, int]
     days: tuple[str, ...]
     tunnelled: dict[str, int] = {}
-    overlaps: tuple[str, ...] = ()  # The tap's other files that cover the same time with other packets.
     left_over: int = 0  # The bytes at the end of a file that is cut short, which gave no packet.
     head: str = ""  # The identity of its first packet, which stays the same while the file grows.
     lives: dict[str, int] = {}  # For each of `days` that has ever been deleted, the life that holds the file.
@@ -378,7 +385,6 @@ class Ack(Struct, frozen=True):
         cls,
         segment: Segment,
         new_packets: int,
-        overlaps: Iterable[str] = (),
         lives: Iterable[tuple[str, int]] = (),
     ) -> "Ack":
         main = segment.main_hours
@@ -395,7 +401,6 @@ class Ack(Struct, frozen=True):
             unaddressed=segment.census.unaddressed,
             days=segment.days,
             tunnelled=segment.census.tunnelled,
-            overlaps=tuple(overlaps),
             left_over=segment.census.left_over,
             head=segment.head.hex(),
             lives=dict(lives),

@@ -90,11 +90,26 @@ def time_of(hours: tuple[HourCount, ...], strays: Container[int] | None = None) 
     return whole if whole.first_us <= whole.last_us else None
 
 
+class Reach(Struct, frozen=True, array_like=True, gc=False):
+    """What a file covers of one day."""
+
+    hours: tuple[int, ...] = ()  # The epoch hours there that it has, without its strays.
+    before: bool = False  # Whether it also has such hours in the day before, and so passes that midnight.
+    after: bool = False
+
+    def joined(self, other: "Reach") -> "Reach":
+        hours = tuple(sorted({*self.hours, *other.hours}))
+        return Reach(hours, self.before or other.before, self.after or other.after)
+
+
 class Strays(Struct, frozen=True, array_like=True, gc=False):
     """What a whole file shows, and its part in one day can't."""
 
     hours: tuple[int, ...] = ()  # The stray epoch hours of that day.
     days: tuple[int, ...] = ()  # The numbers of the days next to it that have only strays.
+    reach: Reach | None = (
+        None  # Only of an append: that of its file so far. Releases before 0.10.0 noted none.
+    )
 
     def real(self, days: tuple[str, ...]) -> tuple[str, ...]:
         return tuple(day for day in days if number_of(day) not in self.days) if self.days else days

@@ -25,6 +25,7 @@ from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part, ReceiptList
 from hypersum.plan.offers import stray_days
 from hypersum.plan.receipt import VOID, Receipt
+from hypersum.plan.tracks import notices
 from hypersum.store import layout
 from hypersum.store.catalog import MAX_COMMIT_BYTES
 from hypersum.store.commits import Commits
@@ -252,6 +253,9 @@ class DayIndex:
                 basis = self.basis(around)
                 decision = await judging.run(steps, still_holds, stint_s)
             stint_s *= 4  # A day that is compacted all the time mustn't put it off for ever.
+        if decision.receipts:
+            told = dict(notices(offer.segment, self._ledgers))
+            decision = replace(decision, receipts={**decision.receipts, **told})
         puts = dict[str, object]()
         written = [self._split(self.day(name))[0] for name in decision.receipts]
         changed = decision.receipts, decision.relocations, written

@@ -24,7 +24,6 @@ from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import (
     SHORT_TOP,
     Manifest,
-    Overlap,
     Page,
     Part,
     Period,
@@ -42,7 +41,6 @@ from hypersum.work.site import Site, all_of
 
 LIST_RECEIPTS = 256  # Shorter lists are joined, and a round writes no more old receipts than this again.
 LISTS_AT_ONCE = 4
-MAX_OVERLAPS = 100
 CALL_S = 0.002  # About what it takes to encode a band and send it.
 
 
@@ -55,7 +53,6 @@ class Contents:
     lists: tuple[ReceiptList, ...] = ()
     taps: Mapping[str, TapHours] = field(default_factory=dict)
     rules: tuple[int, ...] = ()
-    overlaps: tuple[Overlap, ...] = ()
     left_out: tuple[int, ...] = ()
     coverage: Coverage | None = None  # Only a round has it: one that starts from the store works it out.
     reach: Mapping[int, int] = field(default_factory=dict)  # As in `Manifest`.
@@ -78,9 +75,7 @@ async def read_contents(site: Site, root: Part) -> Contents:
 
     found = await read_manifest(site, root)
     periods = dict(zip(found.periods, await all_of(map(with_bands, found.periods.values())), strict=True))
-    return Contents(
-        found.cutoff, periods, found.lists, found.taps, found.rules, found.overlaps, found.left_out
-    )
+    return Contents(found.cutoff, periods, found.lists, found.taps, found.rules, found.left_out)
 
 
 async def write_lists(
@@ -172,10 +167,12 @@ class Round:
         added = [receipt for number, receipt in numbered.items() if number not in new.left_out]
 
         def cover() -> Coverage:
-            if base.coverage and not recredited:
+            if base.coverage and not (recredited or base.left_out):
                 return base.coverage.adding(self.day, added)
-            included = (r for n, r in enumerate(earlier[: base.cutoff], 1) if n not in base.left_out)
-            return Coverage().adding(self.day, recredited or chain(included, added))
+            # A file's receipts must come in their order, even those that a salvage had left out.
+            every = dict(enumerate(earlier[: base.cutoff], 1)) | numbered
+            included = (receipt for number, receipt in every.items() if number not in new.left_out)
+            return Coverage().adding(self.day, recredited or included)
 
         async def beside() -> tuple[tuple[ReceiptList, ...], Coverage]:
             """Do what needs only the receipts, while the leads work."""
@@ -192,14 +189,12 @@ class Round:
             listing.cancel()
         await self.site.compute(lambda: snapshot.check(self.day, periods, added, base.periods))
         self.note("checked")
-        overlaps = (Overlap(r.tap, r.name, other) for r in added for other in r.overlaps)
         return Contents(
             cutoff=base.cutoff + len(new.receipts) - len(base.left_out),
             periods=periods,
             lists=lists,
             taps=snapshot.tap_hours(recredited) or snapshot.tap_hours(added, base.taps),
             rules=tuple(sorted({*base.rules, *(rule for receipt in added for rule in receipt.rules)})),
-            overlaps=(*base.overlaps, *overlaps)[:MAX_OVERLAPS],
             left_out=new.left_out,
             coverage=coverage,
         )
@@ -287,7 +282,7 @@ class Round:
             signed_off=tuple(signed_off),
             silent_taps=tuple(silent_taps),
             rules=contents.rules,
-            overlaps=contents.overlaps,
+            crowds=dict(contents.coverage.crowds) if contents.coverage else {},
             left_out=contents.left_out,
             gaps=dict(contents.coverage.gaps) if contents.coverage else None,
             reach=dict(contents.reach),

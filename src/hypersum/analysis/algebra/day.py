@@ -137,7 +137,8 @@ class Day(Assoc):
         return self._view
 
     def _announced(self) -> Self:
-        for caveat in self._view.warnings():
+        overlaps = (note.text for note in self._view.notes() if note.kind == "overlap")
+        for caveat in (*self._view.warnings(), *overlaps):
             warnings.warn(caveat, stacklevel=3)
         return self
 

@@ -58,7 +58,7 @@ def _lines(caveat: Caveat) -> Iterator[str]:
     """The recipient can't ask the store, so every tap and gap is listed."""
     yield " ".join(caveat.text.splitlines())
     for tap in caveat.taps:
-        yield f"{_DETAIL}{tap} {spans_text(caveat.gaps.get(tap, ()))}".rstrip()
+        yield f"{_DETAIL}{tap} {spans_text((caveat.gaps or caveat.overlaps).get(tap, ()))}".rstrip()
 
 
 def read_notes(export: Path) -> list[str]:

@@ -41,6 +41,7 @@ def metadata(view: View, *, anonymized: bool) -> dict[str, str]:
         **({"new_since": view.earlier.selection.range_text} if view.earlier else {}),
     }
     gaps = {caveat.day: caveat.gaps for caveat in view.notes() if caveat.gaps}
+    overlaps = {caveat.day: caveat.overlaps for caveat in view.notes() if caveat.overlaps}
     return {
         "hypersum.day": chosen.range_text,
         "hypersum.version": ",".join(str(manifest.version) for manifest in view.manifests.values()),
@@ -48,6 +49,7 @@ def metadata(view: View, *, anonymized: bool) -> dict[str, str]:
         "hypersum.anonymized": "true" if anonymized else "false",
         CAVEATS_KEY: msgspec.json.encode(view.caveats()).decode(),
         **({"hypersum.gaps": msgspec.json.encode(gaps).decode()} if gaps else {}),
+        **({"hypersum.overlaps": msgspec.json.encode(overlaps).decode()} if overlaps else {}),
     }
 
 

@@ -245,5 +245,5 @@ class OfTaps:
             taps=taps,
             unsigned_taps=tuple(tap for tap in manifest.unsigned_taps if tap in self._taps),
             signed_off=tuple(tap for tap in manifest.signed_off if tap in self._taps),
-            overlaps=tuple(overlap for overlap in manifest.overlaps if overlap.tap in self._taps),
+            crowds={tap: own for tap, own in manifest.crowds.items() if tap in self._taps},
         )

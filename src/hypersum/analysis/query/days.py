@@ -1,4 +1,4 @@
-"""Why the packets of a store's published days may not be all that there were."""
+"""Why the packets of a store's published days may be fewer or more than there were."""
 
 from collections.abc import Mapping
 from itertools import chain
@@ -28,4 +28,4 @@ def caveats_of_days(source: Source, versions: Mapping[str, int]) -> list[Caveat]
             return unchecked(day, error)
         return caveats(source, Selection((day,)), {day: manifest})
 
-    return [caveat for caveat in chain(*each(of_day, list(versions))) if caveat.is_shortfall]
+    return [caveat for caveat in chain(*each(of_day, list(versions))) if caveat.is_doubt]

@@ -3,10 +3,11 @@
 from datetime import UTC, datetime
 
 from msgspec import Struct
+from msgspec.structs import astuple
 
+from hypersum.analysis.caveats import overlaps_of
 from hypersum.analysis.view import View, pages_of
 from hypersum.periods import HOURS, WHOLE_DAY
-from hypersum.plan.manifest import Overlap
 
 
 class HourTotals(Struct, frozen=True):
@@ -14,6 +15,15 @@ class HourTotals(Struct, frozen=True):
     packets: int
     cells: int
     unaddressed: int
+
+
+class Overlap(Struct, frozen=True):
+    """A stretch in which more of a tap's files cover one instant than it has writers."""
+
+    tap: str
+    start_s: int  # From midnight.
+    end_s: int  # Half-open.
+    files: int  # The most at once.
 
 
 class Overview(Struct, frozen=True):
@@ -45,6 +55,7 @@ def overview(view: View, day: str) -> Overview:
         pages_of(list(views.values()))
     found = {n: one.totals() for n, one in views.items()}
     totals = {n: (one.packets, one.cells, one.unaddressed) for n, one in found.items()}
+    crowds = overlaps_of(manifest, HOURS)
     return Overview(
         day,
         manifest.version,
@@ -57,7 +68,7 @@ def overview(view: View, day: str) -> Overview:
         timeline=manifest.timeline,
         signed_off=manifest.signed_off,
         counting_rules=manifest.rules,
-        overlaps=manifest.overlaps,
+        overlaps=tuple(Overlap(tap, *astuple(one)) for tap, own in crowds.items() for one in own),
         left_out=len(manifest.left_out),
         may_be_incomplete=bool(view.where(days=(day,)).shortfalls()),
     )

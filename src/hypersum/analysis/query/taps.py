@@ -5,7 +5,7 @@ from statistics import median
 
 from msgspec import Struct
 
-from hypersum.analysis.caveats import gaps_of
+from hypersum.analysis.caveats import gaps_of, overlaps_of
 from hypersum.analysis.receipts import Receipts
 from hypersum.analysis.view import View
 from hypersum.periods import HOURS, start_s
@@ -23,8 +23,9 @@ class TapReport(Struct, frozen=True):
     # None for files that were read from a folder, since they have no time of arrival.
     skew_s: int | None
     unsigned: bool  # It is listed, and had not signed the day off.
-    overlaps: list[tuple[str, str]]  # Its files that cover the same time, as those of capture threads do.
+    overlaps: list[tuple[int, int]]  # When it has more files than writers, as the gaps are given.
     tunnelled: dict[str, int]  # Packets whose addresses are those of a mirror tunnel, by its kind.
+    writers: int  # As its operator has declared them.
 
 
 def taps(view: View) -> list[TapReport]:
@@ -34,12 +35,8 @@ def taps(view: View) -> list[TapReport]:
 def _reports(view: View, manifest: Manifest) -> list[TapReport]:
     midnight, reached_s = start_s(manifest.day), 0
     delays: dict[str, float] = {}
-    overlaps, tunnelled = (
-        defaultdict[str, list[tuple[str, str]]](list),
-        defaultdict[str, Counter[str]](Counter),
-    )
+    tunnelled = defaultdict[str, Counter[str]](Counter)
     for receipt in Receipts(view.source, manifest).included:
-        overlaps[receipt.tap] += ((receipt.name, other) for other in receipt.overlaps)
         for index, _ in receipt.segment.added_from(receipt.first):
             tunnelled[receipt.tap].update(receipt.segment.pieces[index].census.tunnelled)
         counts = receipt.hours
@@ -51,7 +48,7 @@ def _reports(view: View, manifest: Manifest) -> list[TapReport]:
             delay = receipt.segment.received_s - max(count.last_s for count in counts)
             delays[receipt.tap] = min(delay, delays.get(receipt.tap, delay))
     gaps = gaps_of(view.source, manifest, view.selection.hours_of(manifest.day), reached_s=reached_s)
-    reports = []
+    reports, crowds = [], overlaps_of(manifest, view.selection.hours_of(manifest.day))
     for tap in sorted({*manifest.taps, *manifest.unsigned_taps, *manifest.signed_off}):
         seen = manifest.taps.get(tap)
         hours = seen.packets if seen else (0,) * len(HOURS)
@@ -65,8 +62,9 @@ def _reports(view: View, manifest: Manifest) -> list[TapReport]:
                 gaps=[(gap.start_s, gap.end_s) for gap in gaps.get(tap, ())],
                 skew_s=round(median(delays.values()) - delays[tap]) if tap in delays else None,
                 unsigned=tap in manifest.unsigned_taps,
-                overlaps=overlaps[tap],
+                overlaps=[(crowd.start_s, crowd.end_s) for crowd in crowds.get(tap, ())],
                 tunnelled=dict(tunnelled[tap]),
+                writers=manifest.writers.get(tap, 1),
             )
         )
     return reports
