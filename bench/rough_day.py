@@ -171,7 +171,7 @@ def key_of(src, dst):
 
 
 def read_back(cluster, folder):
-    hour_of = cache(lambda text: int(datetime.fromisoformat(f"{text}:00Z").timestamp()) // 3600)
+    hour_of = cache(lambda text: int(datetime.fromisoformat(text).timestamp()) // 3600)
     cells, store = Counter(), ("--store", cluster.client_file)
     with Cluster(cluster.client_file) as client:
         status = client.call(api.GetStatus())

@@ -66,7 +66,7 @@ def test_every_call_refuses_an_unknown_field_at_any_depth(ask):
     snapshot = dict.fromkeys(["version", "cutoff", "packets", "committed_s"], 1)
     snapshot["manifest"] = [["x", [], 0, 0], ""]
     version = {"day": DAY, "life": "0-0", "snapshot": snapshot, "doubtful": False, "silences": {}}
-    values |= {"version": version, "entry": "x", "host": "x", "taps": []}
+    values |= {"version": version, "entry": "x", "host": "x", "taps": [], "place": "x", "ended": True}
     values |= {"last_version": 0, "off_site": "", "home": {"id": "x", "place": "x"}}
     calls = {kind for kind in coordinator.CALLS if kind in api.CALLS} | {
         api.Reserve,
