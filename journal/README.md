@@ -151,6 +151,7 @@ The testers, reviewers and developers that it names were language models.
 | [signed-commits](signed-commits.md) | A claim of a lost commit needs the coordinator's signature, and a relayed report its own node's seal |
 | [moving-on](moving-on.md) | A tap has reached the day of a file's last packet, if that time had come when the file was written |
 | [debts](debts.md) | Each copy of a capture that a watcher sees is owed until as much is acknowledged |
+| [stopped-taps](stopped-taps.md) | A publication notes its unlisted taps, so the next day can name one that has stopped without reading anything |
 | [tap-ledger](tap-ledger.md) | A tap has one ledger, one record for a file and one pure decision, so no watcher guesses whose notes to inherit |
 | [tap-rules](tap-rules.md) | A tap removes a file only on the cluster's fresh word, reads only what a writer has got past, and lets any doubtful file hold a sign-off |
 | [teams](teams.md) | Each worker gathers the leaves of one team, which halved the busiest worker's peers at 1,000 nodes |
