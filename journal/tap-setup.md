@@ -18,6 +18,11 @@ With offloading on, 13,950 segments counted as 319 packets. And now that two wri
 | Offloading | Only a line in the manual, but the setting is lost at each boot | `ExecStartPre`, whose failure stops nothing |
 | The watcher's notes | A `StateDirectory`, which `send` by hand wouldn't share, and an upgraded tap would start without its notes | The user's home, as before |
 
+## Two losses that a later trial found
+
+- **A folder that was left to root.** tcpdump makes its first file before it gives up root, so the set-up seemed to work. It then ended at each rotation with "Permission denied", and every restart lost packets. The folder must now be its user's, which also stops most recordings into a bare mount point.
+- **Frames that end before their ports.** A filter that reads past the end drops the frame, even under `not`. All 1,000 such TCP frames to the tap's own address were lost, and 500 of them had Ethernet's full 60 bytes, with a header length of 15 words. The filter now looks at the lengths first.
+
 ## What was checked
 
 `tests/ops/test_tap_setup.py` has systemd 252 parse the units, with `%`, `$`, quotes and backslashes in the names, and runs the commands that it dumps. They run with tcpdump 4.99.3 on a veth, against a real node.

@@ -7,6 +7,8 @@ import re
 import shlex
 import shutil
 import signal
+import socket
+import struct
 import subprocess
 import sys
 import time
@@ -23,6 +25,7 @@ from hypersum.deploy.recorder import Recorder
 from hypersum.errors import HypersumError
 from hypersum.protocol.config import ClientConfig, to_toml
 from tests.client.commands import wait_for
+from tests.faults.captures import FILE_HEADER
 
 PROGRAM = str(Path(sys.executable).with_name("hypersum"))
 AWKWARD = """-we st %H "q" $HOME ${X} \\n;'é\\"""
@@ -117,6 +120,35 @@ def test_units_that_could_not_work_are_not_written(tmp_path, words):
     with pytest.raises(HypersumError):
         write_units(tmp_path, *words)
     assert not (tmp_path / "units").exists()
+
+
+@pytest.mark.parametrize(("is_own", "mode"), [(False, 0o755), (True, 0o500)])
+def test_a_folder_in_which_tcpdump_could_not_begin_its_second_file_is_refused(tmp_path, is_own, mode):
+    (spool := tmp_path / "east").mkdir(mode)
+    with pytest.raises(HypersumError, match="install -d"):
+        Recorder("lo", spool, getpass.getuser() if is_own else "daemon", (7400,), 128, 300).check()
+
+
+@needs("tcpdump")
+def test_the_filter_leaves_out_uploads_and_no_frame_that_ends_before_its_ports():
+    def ipv4(words, rest):
+        fixed = struct.pack(">BxH4xBBxx", 0x40 | words, 20 + len(rest), 64, socket.IPPROTO_TCP)
+        return bytes(12) + b"\x08\x00" + fixed + socket.inet_aton(STRANGER) + socket.inet_aton(TAP) + rest
+
+    def ipv6(rest):
+        fixed = struct.pack(">IHBB", 6 << 28, len(rest), socket.IPPROTO_TCP, 64)
+        return bytes(12) + b"\x86\xdd" + fixed + socket.inet_pton(socket.AF_INET6, "2001:db8::9") * 2 + rest
+
+    def passes(frame):
+        capture = FILE_HEADER + struct.pack("<IIII", 0, 0, len(frame), len(frame)) + frame
+        done = subprocess.run(["tcpdump", "-nr", "-", rule], input=capture, capture_output=True, check=True)
+        return bool(done.stdout)
+
+    rule = Recorder("eth0", Path("/spool"), "tap", (PORT,), 128, 300).tcpdump([TAP, "2001:db8::9"])[-1]
+    upload, other = (struct.pack(">HH16x", port, 50000) for port in (PORT, 80))
+    assert not any(map(passes, [ipv4(5, upload), ipv6(upload)]))
+    short = ipv4(15, bytes(26)), ipv4(5, b""), ipv4(5, b"")[:20], ipv6(b""), ipv6(b"")[:44]
+    assert all(map(passes, [ipv4(5, other), ipv6(other), *short]))
 
 
 def test_two_runs_name_their_files_apart_even_within_one_second():

@@ -9,7 +9,9 @@ import json
 import os
 import pwd
 import secrets
+import shlex
 import socket
+import stat
 import subprocess
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -21,6 +23,9 @@ from hypersum.paths import is_dir
 
 LOCKS = Path("/run")
 BUFFER_KIB = 32 << 10  # For bursts. libpcap's default is 2 MiB.
+# A filter that reads past a frame's end drops the frame, even under `not`. So these first make sure that it
+# is long enough for its ports. Uploads always are, and have no IP options.
+OWN_IPV4, OWN_IPV6 = "greater 40 and ip host {} and ip[0] & 15 = 5", "greater 60 and ip6 host {}"
 
 
 @dataclass(frozen=True)
@@ -40,9 +45,16 @@ class Recorder:
         if not is_dir(self.folder):
             raise HypersumError(f"{self.folder}: there is no such folder: mount its disk, or make it")
         try:
-            pwd.getpwnam(self.user)
+            uid = pwd.getpwnam(self.user).pw_uid
         except KeyError:
             raise HypersumError(f"there is no user {self.user!r}: make it, or give --user") from None
+        # tcpdump makes its first file as root, so it would seem to work, and then end at every rotation.
+        folder = self.folder.stat()
+        if folder.st_uid != uid or ~folder.st_mode & stat.S_IRWXU:
+            remedy = shlex.join(["install", "-d", "-o", self.user, "-m", "700", str(self.folder)])
+            raise HypersumError(
+                f"{self.folder}: it must be {self.user}'s, and writable: mount its disk, or run `{remedy}`"
+            )
 
     def run(self) -> NoReturn:
         """Take the locks, and become tcpdump. It raises if another recorder runs."""
@@ -65,7 +77,7 @@ class Recorder:
         names keeps the runs apart.
         """
         start = str(self.folder / self.interface).replace("%", "%%")
-        hosts = " or ".join(f"{'ip6' if ':' in address else 'ip'} host {address}" for address in addresses)
+        hosts = " or ".join(f"({(OWN_IPV6 if ':' in own else OWN_IPV4).format(own)})" for own in addresses)
         ports = " or ".join(f"tcp port {port}" for port in self.ports)
         return [
             *("tcpdump", "-i", self.interface, "-Z", self.user, "-s", str(self.snap_bytes)),
