@@ -511,3 +511,41 @@ A reader who wrote none of them checked every change to an existing test since 3
 | O705's expected failure demands a refusal, and then the right matrix from the home | Stricter. `take_in` and `Days` only gained a field each |
 | The scripts of H601, H603, H604, H702, O623, O701 to O710, O721, P701 to P704, P706, P731, P732, R701 to R706, R724, T701 to T708, T721 to T723, T725 and T726 gave way to tests, as those of O624, P521, P524, P525 and R531 had | Each test has its script's case. Those of P706, T702, T703, T708 and T726 are expected failures. T723's notes which paths are touched, with no hung server. O721's imitates the late file in the cluster's answer. Only those of O623, O701, O704 to O707, O710, O721, T705 and T707 use real nodes, and H603's brings the lost file back without an upload |
 | The scripts of P733 to P735 gave way to tests in one process | Each has its script's case, and fails with the same numbers under the rule that was undone. P733's imitates the watcher's appends. Their writer says so, and nobody else checked them |
+
+## The changes for 0.10.0
+
+A reader who wrote none of them read every change in `faults/`, `simulation/`, `placement/`, `ops/` and `cluster/` from ee06403b up to 7fba2d83, but for b4f77149, which only moved code. Changes that only add cases or assertions, take off an expected failure, or follow a name or a message are left out.
+That reader made the changes in the first table's last column, and nobody else has checked them.
+
+### Loosened, and made strict again
+
+| Change | What could pass | Now |
+| --- | --- | --- |
+| `Wire.command` took status 3 for an empty answer | Any command could end with it, `send` and `cluster restore` too. With `--json`, whatever it had printed became `[]` | Only a reading command may, and its JSON must be caveats and nothing else |
+| `judge_copies` excused a part that counts after its source, if the source had expired by the end of the run | A part that lost the race and counted anyway. All 498 captures of one run had expired by its end. With every pair of relatives taken for a file and its part, the judge objected to 184 of 368, and now does to all | It is not excused if any listing has the part while its source is kept |
+| The simulation's check for copies moved from each snapshot to each commit, and was switched off for a restore's | A restore that brought a file and its part together | It runs over every day once the restored catalog is loaded |
+| `test_a_restarted_writers_file_gets_room…` asked that one day expire | The newer day going before the older | It names the older. The file needs no comparison with that one any more |
+| `test_a_tap_gets_room_for_a_new_file…` expected 99 packets | Nothing: it was a slip, and the test failed | 26,000 again |
+
+### Weaker, because the promise changed
+
+| Change | Verdict |
+| --- | --- |
+| `copied.py`, `judge_copies` and the simulation's judge let overlapping files both count, and also a copy with shorter frames, or one that is sent at the same time as its source | They follow [the contract](counting-records.md). Each cell must equal the acknowledged records, and a refusal must have the proof that it claims, which is stricter than three quarters in common |
+| The simulation's judge passes over a file that crosses midnight once one of its days has been deleted | It matches the product, but hides a case that the manual lacked: the file's source is then no merge, and the other day counts their common packets twice. Seed 46 of `sets` has it. [The manual](../docs/captures.md#overlapping-files) now lists it |
+| The plant `sound-fork-refused` makes any record pass for any other, and may be caught as a false copy or a false merge | It is a cruder bug than a lower threshold, but no threshold is left. Both complaints are false refusals |
+| `lifetimes.py` uploads its part by the library | The same refusal is demanded, but `send`'s handling of a copy is no longer tried under faults |
+| `test_lost_overlaps.py` and `test_racing_uploads.py` have other files, as do four tests of `test_room_unused.py` and one of `test_quotas.py` | The old files are no longer refused, or need no reading. Each new one reaches the same step, with exact counts |
+| `test_access.py` lets a `read` token call `note-run` | The route is new, and is documented so |
+
+### As strict
+
+| Change | Why |
+| --- | --- |
+| An emptied disk is declared new, in `Machine.wipe`, the simulated disks, `placement/site.py` and four tests | The fault and the assertions are the same. An old disk gets no word. Nodes without one are in `test_empty_disks.py`, a new node too |
+| `test_an_old_catalogs_checkpoint_leaves_no_gap…` copies checkpoints to a new node | Its fault was eased after a failure, but the old test was wrong: it could lose all three copies of a blob and still demand a whole restore ([O761](bugs/O761.md)). The assertions stand |
+| `test_a_holder_that_restarts_during_an_upload…` picks its holder from the upload's own list | A holder of a surplus shard is rightly not asked. The fault now always strikes one that matters |
+| `test_a_disk_that_is_started_under_another_id…` first waits for surplus shards to go | Every shard that the disk should have must still keep its inode |
+| `test_etcd_program.py` tries a step down in place of one to 3.7 | `test_etcd_steps.py` has both, and every other pair |
+| `Tap.twins` races a part with its source, and `sets` has a file and a part | Harder. The seeds are the same numbers, but draw other histories |
+| The simulation no longer fixes `PYTHONHASHSEED`, and its trace sorts the watermark | A new test demands one trace under two hash seeds. Sorted bytes could hide only a difference in the watermark's own order |

@@ -77,7 +77,7 @@ def test_a_tap_gets_room_for_a_new_file_with_large_pieces_and_none_for_a_duplica
         with pytest.raises(DiskFull, match="all its packets already"):
             client.upload("tap", "again", data, on_retry=give_up_unless_room_is_made)
         assert kept() == [*days]
-        assert client.upload("tap", "new", capture(DAY, 26)).new_packets == 99
+        assert client.upload("tap", "new", capture(DAY, 26)).new_packets == 26_000
         assert kept() == ["2026-03-03"]
 
 

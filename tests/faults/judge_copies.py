@@ -49,16 +49,24 @@ def violations(checker):
     for event in checker.history.of("send"):
         if event.get("status") == 422 and not event["spoiled"] and not is_due(event):
             yield "refusal", event, f"a sound file was refused: {event['error']}"
+    listings = [{row[0]: row[1] for row in checker.listing(event)} for event in checker.live("receipts")]
+
+    def went_first(whole, part):
+        """Most captures expire in the end, so this one must never have been seen kept beside its part."""
+        return whole in gone and all(
+            states.get(whole, "expired") == "expired" for states in listings if part in states
+        )
+
     for day in checker.days.values():
-        yield from _taken_twice(day, checker.files, gone)
+        yield from _taken_twice(day, checker.files, went_first)
 
 
-def _taken_twice(day, files, gone):
+def _taken_twice(day, files, went_first):
     """A file and a part of it both count only if the part came when the file was no longer kept."""
     families = defaultdict(list)
     for receipt in filter(files.__contains__, day.order):
         families[files[receipt].family].append(receipt)
     for part, whole in (pair for family in families.values() for pair in permutations(family, 2)):
-        is_excused = whole in gone and day.order.index(whole) < day.order.index(part)
-        if is_part(files[part], files[whole]) and not is_excused:
+        is_later = day.order.index(whole) < day.order.index(part)
+        if is_part(files[part], files[whole]) and not (is_later and went_first(whole, part)):
             yield "P2", {"start": 0, "day": day.name}, f"{part} is a part of {whole}, and both count"

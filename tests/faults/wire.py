@@ -20,6 +20,8 @@ HYPERSUM = (sys.executable, "-m", "hypersum")
 # Twice the 5 s within which the API promises to answer or fail.
 ANSWER_S = 10
 COMMAND_S = 180
+# These end with status 3 if they find nothing in a time that has gaps.
+MAY_BE_EMPTY = "query", "top", "stats", "diff", "drill", "seen", "hunt", "export", "packets"
 
 
 @contextmanager
@@ -82,8 +84,13 @@ class Wire:
             done = subprocess.run(line, capture_output=True, text=True, timeout=COMMAND_S)
         except subprocess.TimeoutExpired as error:
             raise Failed(f"no answer in {COMMAND_S} s") from error
-        if done.returncode == 3:  # An empty answer for a time with gaps. It is judged like any other.
-            return "[]" if "--json" in line else done.stdout
+        if done.returncode == 3 and arguments[0] in MAY_BE_EMPTY:  # It is judged like any other answer.
+            if "--json" not in line:
+                return done.stdout
+            printed = json.loads(done.stdout)
+            assert list(printed) == ["caveats"], done.stdout
+            assert printed["caveats"]
+            return "[]"
         if done.returncode:
             raise Failed(done.stderr[-3000:] or f"exit status {done.returncode}")
         return done.stdout

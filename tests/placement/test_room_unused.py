@@ -182,7 +182,7 @@ def test_a_restarted_writers_file_gets_room_and_counts_whole(tmp_path):
         await with_little_room(site)
         restarted = records(OLDEST, 8500)[5000:]
         assert await wait_for_room(site, restarted, tap="tap") == ""
-        assert len(await expired(site)) == 1
+        assert await expired(site) == [OLDEST]
         assert (await site.send(FILE_HEADER + b"".join(restarted))).new_packets == 3500
 
     run(scenario, tmp_path)

@@ -62,6 +62,8 @@ class RestoreJudge(LossJudge):
         self._versions = {key: root for key, root in self._versions.items() if key[1] <= last.get(key[0], 0)}
         with patch.object(self, "_check_change"), patch.object(self, "_check_parts"):
             super()._committed(entries)
+        for name in self.days:  # Only now, since it must know which other days were deleted.
+            self._check_parts(name, 0)
         for days, ledgers in self._promises:
             for name, day in days.items():
                 self._check_onward(day, ledgers[name], self.day(name))
