@@ -97,11 +97,16 @@ def decide(book: Book, facts: Facts, policy: Policy, now_s: float) -> list[Effec
     effects: list[Effect] = [*_sendings(book, policy, now_s)]
     if policy.remove_sent:
         effects += _removals(book, facts, policy, now_s)
-    for day in unsigned(book, before=day_at(now_s)) if policy.done is None else policy.done:
-        waits = _holds(book, facts, policy, day, now_s)
-        wait = next(waits, None) or (policy.done is None and _until_it_is_over(book, facts, day, now_s))
-        effects.append(wait or SignOff(book.tap, day))
-    return effects
+    days = unsigned(book, before=day_at(now_s)) if policy.done is None else policy.done
+    return effects + [decide_day(book, facts, policy, day, now_s) for day in days]
+
+
+def decide_day(book: Book, facts: Facts, policy: Policy, day: str, now_s: float) -> SignOff | Wait:
+    """Return the part of the decision that is about one day."""
+    wait = next(_holds(book, facts, policy, day, now_s), None)
+    return (
+        wait or (policy.done is None and _until_it_is_over(book, facts, day, now_s)) or SignOff(book.tap, day)
+    )
 
 
 def _sendings(book: Book, policy: Policy, now_s: float) -> Iterator[Send | Append]:

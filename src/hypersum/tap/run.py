@@ -85,9 +85,9 @@ class Driver:
             facts.wanted = self._other_clusters.wanted(book.here)
         return facts
 
-    def decide(self, *taps: str) -> list[Effect]:
-        """Return what is to be done now, for these taps or else for all."""
-        books = map(self.book, taps or sorted(self.books))
+    def decide(self) -> list[Effect]:
+        """Return what is to be done now, for all taps."""
+        books = map(self.book, sorted(self.books))
         return [one for book in books for one in decide(book, self.facts(book), self.policy, self.clock())]
 
     def put_off(self, file: File, until_s: float, **changes: object) -> None:

@@ -77,7 +77,8 @@ class Spool(Driver):
         self.unfinished = scan.unfinished
         self.real_folder.cache_clear()
         self._meet_folders()
-        books = {path: self.book_of(path) for path in (*scan.stamps, *scan.gone)}
+        in_folder = cache(lambda folder: self.book_of(folder / "_"))
+        books = {path: in_folder(path.parent) for path in (*scan.stamps, *scan.gone)}
         found = [(path, stamp) for path, stamp in scan.stamps.items() if _is_news(books[path], path, stamp)]
         # After the listing, since another process notes a file as sent before it removes it.
         for ledger in self.ledgers.values():

@@ -26,7 +26,18 @@ from hypersum.plan.receipt import Ack, Parent
 from hypersum.tap import days
 from hypersum.tap.book import MARKS, Book
 from hypersum.tap.compressed import Compressing
-from hypersum.tap.decide import CONFIRMED_S, Append, Effect, Facts, Policy, Remove, Send, SignOff, Wait
+from hypersum.tap.decide import (
+    CONFIRMED_S,
+    Append,
+    Effect,
+    Facts,
+    Policy,
+    Remove,
+    Send,
+    SignOff,
+    Wait,
+    decide_day,
+)
 from hypersum.tap.disk import writers
 from hypersum.tap.disk.facts import AHEAD_S, RETRY_S, SETTLE_S, Stamp, day_at
 from hypersum.tap.disk.listing import uncompressed_name
@@ -282,11 +293,16 @@ class Watcher(Spool):
         if agreed:
             self.scan(is_thorough=True)
         for one in sorted(agreed, key=lambda one: (one.tap, one.day)):
-            is_known = self.take_holds(self.book(one.tap)) and self.ledgers[one.tap].read()
+            is_known = self.take_holds(book := self.book(one.tap)) and self.ledgers[one.tap].read()
             if not is_known:
                 self._refusals.setdefault(one, _Refusal(self.clock())).retry_s = self.clock() + PAUSE_S
-            elif one in self.decide(one.tap):
+            elif one.day in days.unsigned(book, before=day_at(self.clock())) and self._may_sign_off(
+                book, one
+            ):
                 self._try_to_sign_off(one)
+
+    def _may_sign_off(self, book: Book, one: SignOff) -> bool:
+        return one == decide_day(book, self.facts(book), self.policy, one.day, self.clock())
 
     def _try_to_sign_off(self, one: SignOff) -> None:
         book = self.book(one.tap)
