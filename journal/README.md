@@ -86,6 +86,7 @@ The testers, reviewers and developers that it names were language models.
 | [rewritten-copies](rewritten-copies.md) | How 0.6.0 modelled `editcap` to know its copies. The next entry replaced that |
 | [overlapping-files](overlapping-files.md) | Replaced. A run of packets that two of a tap's files had in common was a hole in the later receipt |
 | [overload](overload.md) | A starved cluster kept changing its coordinator, whose queue of connections was full of callers that had gone. Nodes now drain that queue, and waits follow the recent silences |
+| [file-spans](file-spans.md) | A file has one span, which its latest receipt replaces. Gaps and the note on more files than writers are both judged from those |
 | [stray-times](stray-times.md) | A small run of hours apart from a file's largest is counted, and decides nothing |
 | [waiting-strays](waiting-strays.md) | Letting stray times wait for an expired day lost packets and filled disks, so they are refused |
 | [shared-packets](shared-packets.md) | Replaced, but for its samples of 64 packets. A file that resembled another was refused |

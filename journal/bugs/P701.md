@@ -1,5 +1,7 @@
 # P701: A followed file that goes on past midnight gets a false gap after a pause
 
+Status: ended in release 0.10.0 by [one span for each file](../file-spans.md). `test_a_link_that_comes_back_before_midnight_covers_its_time` now passes. What follows is of release 0.9.0.
+
 - **Found by** an independent tester of the fixes to counting. Release 0.8.0 doesn't have it, since it came with the fix of [T621](T621.md).
 - **How it showed:** A watcher followed one file of two days, with a packet a second and no wrong time. The link was silent from 20:00 to 22:30 of the first day. Readers of that day were told that east has no file from 20:00 to 24:00, though the file was open throughout and its 5,400 packets after 22:30 were counted. The same file gave no gap when it was sent closed. It takes no fault.
 - **Promise:** A gap is a stretch that the tap's files don't cover (docs/caveats.md). A followed file's times are judged as a whole file's are (docs/captures.md).

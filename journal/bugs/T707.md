@@ -1,5 +1,7 @@
 # T707: A stray among a followed file's first few packets hides a gap
 
+Status: ended in release 0.10.0 by [one span for each file](../file-spans.md). `test_a_stray_in_an_early_copy_that_was_sent_hides_no_gap` now passes. What follows is of release 0.9.0.
+
 - **Found by** an independent tester of the clients and connectors.
 - **How it showed:** A tap lacks its files from 11:00 to 20:00. The second packet of its file of hour 10 is dated at 19:59:59. A watcher first sent that file when it had five packets, and it then grew to 3,601. The day was signed off and published with no caveat. With 30 packets at the first sending, readers are told of the nine hours. A stray in the day before hides an earlier gap in the same way, and one in the next day invents a second writer. Release 0.7.0 has it too.
 - **Promise:** docs/captures.md says that strays neither make nor hide a gap, unless they are in a file's own hours or the hour next to them.
