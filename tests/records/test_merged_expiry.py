@@ -152,6 +152,7 @@ OTHERS = {
     "signed_off": ("east",),
     "signed_s": (("east", 7),),
     "own_taps": ("west",),
+    "unlisted_senders": ("north",),
     "silences": {"west": 60},
     "writers": {"west": 4},
     "withdrawals": ("west",),
