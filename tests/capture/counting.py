@@ -102,6 +102,7 @@ def summed(pieces):
         "sample": joined([census.sample for census in censuses]),
         "cells": sum((piece.cells for piece in pieces), Counter()),
         "tunnelled": sum((Counter(census.tunnelled) for census in censuses), Counter()),
+        "fragments": sum(census.fragments for census in censuses),
         "windows": {
             (hour.epoch_hour, window) for hour in hours for run in hour.windows for window in range(*run)
         },

@@ -250,6 +250,26 @@ def test_other_mirrors_are_named_and_still_count_by_their_outer_header(protocol,
     assert (found["tunnelled"], found["cells"]) == ({kind: 4}, {(HOUR, *V4): 3, (HOUR, *V6): 3})
 
 
+@pytest.mark.parametrize("link", ["ethernet", "sll2"])
+@pytest.mark.parametrize("pair", [V4, V6])
+def test_a_tunnel_is_mentioned_though_most_packets_are_later_fragments(link, pair):
+    def fragment(port, offset):
+        if pair == V4:
+            return carrying(V4, 17, port, fragment=0x2000 | offset)
+        whole = carrying(V6, 44, port)
+        return whole[:40] + bytes([17, 0]) + (offset << 3 | 1).to_bytes(2) + bytes(4) + whole[40:]
+
+    def notice(ports):
+        number, wrap = forms.LINKS[link]
+        packets = [(NOON, wrap(fragment(port, offset))) for port in ports for offset in (0, 185, 370)]
+        found = agreed(pcap(packets, number), 401)
+        assert (found["tunnelled"], found["fragments"]) == ({"VXLAN": ports.count(4789)}, 2 * len(ports))
+        return tunnel_notice(found["tunnelled"], found["packets"], found["fragments"])
+
+    assert notice([4789] * 9 + [2049]).startswith("90% of its packets are VXLAN")
+    assert notice([4789] + [2049] * 9) is None
+
+
 def test_a_tunnel_is_mentioned_when_it_has_most_packets():
     assert tunnel_notice({}, 0) is tunnel_notice({"VXLAN": 50, "TZSP": 40}, 100) is None
     assert tunnel_notice({"ERSPAN": 2, "TZSP": 97}, 100).startswith(

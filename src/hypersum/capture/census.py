@@ -63,7 +63,7 @@ class PieceCensus(Struct, frozen=True, gc=False):
     """The packets whose records are completed in one piece. Indexes are those of the whole capture.
 
     A record is completed by the next one's header, or by the file's end.
-    `hours`, `unaddressed` and `tunnelled` leave out skipped packets.
+    `hours`, `unaddressed`, `tunnelled` and `fragments` leave out skipped packets.
     """
 
     first: int
@@ -83,6 +83,7 @@ class PieceCensus(Struct, frozen=True, gc=False):
     before_last: bytes = b""  # The identity before the last packet, which a cut may have spoiled unnoticed.
     sample: Sample | None = None  # Also of skipped packets. Releases before 0.7.0 took none.
     first_at_midnight: int = 0  # The number, from 1, of its first packet at 00:00:00.000000, if any.
+    fragments: int = 0  # IP fragments other than first ones. Releases before 0.10.0 counted none.
 
 
 class Leaf(Struct, frozen=True):

@@ -34,6 +34,7 @@ class Cutter:
         self.first_s = None if start.position.latest_s == UNTIMED else start.position.latest_s
         self.identities: dict[int, bytes] = {}  # After 1 and SHARED_START packets, once they are passed.
         self.tunnelled: Counter[str] = Counter()
+        self.fragments = 0
 
     @property
     def position(self) -> Position:
@@ -64,6 +65,7 @@ class Cutter:
                 waiting.append(part)
         if is_counted:
             self.tunnelled.update(window.tunnelled)
+            self.fragments += window.fragments
         if (first_s := self.first_s) is not None:
             for part in waiting:
                 yield replace(part, first_s=first_s, last_s=first_s) if part.first_s == UNTIMED else part

@@ -10,8 +10,12 @@ from collections.abc import Mapping
 KINDS = ("ERSPAN", "TZSP", "VXLAN", "Geneve", "GRE", "HP ERM")
 
 
-def tunnel_notice(tunnelled: Mapping[str, int], packets: int) -> str | None:
-    """What to tell the user, if most of `packets` are in one kind of tunnel. It follows a name."""
+def tunnel_notice(tunnelled: Mapping[str, int], packets: int, fragments: int = 0) -> str | None:
+    """What to tell the user, if most of `packets` are in one kind of tunnel. It follows a name.
+
+    Only a packet's first fragment shows what it carries, so the later `fragments` are left out.
+    """
+    packets = max(packets - fragments, sum(tunnelled.values()))  # A file's may be of several days.
     for kind, inside in tunnelled.items():
         if 2 * inside > packets:
             return (

@@ -101,9 +101,10 @@ class Window:
         noted: bool = False,
     ) -> None:
         """A `noted` key has a further word, with the packet's service above 32 bits for its wire length."""
-        # The walk's `Filled`: the keys in each of SECTIONS, the runs, a Position, `noted`, tunnels' packets.
+        # The walk's `Filled`: the keys in each of SECTIONS, the runs, a Position, `noted`, each kind of
+        # tunnel's packets, and the later fragments.
         position = [after.latest_s, after.packets, *np.frombuffer(after.identity, "<i8"), after.summed]
-        self.filled = np.array([0, 0, 0, 0, *position, noted, *[0] * len(tunnels.KINDS)], np.int64)
+        self.filled = np.array([0, 0, 0, 0, *position, noted, *[0] * len(tunnels.KINDS), 0], np.int64)
         self.sampler = sampler or Sampler()
         # A run is consecutive packets of one second: that second, its start in each section, Sums, a Span.
         self.runs = np.empty((room, 10), np.int64)
@@ -141,7 +142,12 @@ class Window:
 
     @property
     def tunnelled(self) -> dict[str, int]:
-        return {kind: n for kind, n in zip(tunnels.KINDS, self.filled[10:].tolist(), strict=True) if n}
+        return {kind: n for kind, n in zip(tunnels.KINDS, self.filled[10:-1].tolist(), strict=True) if n}
+
+    @property
+    def fragments(self) -> int:
+        """The IP fragments that aren't the first of their packet."""
+        return int(self.filled[-1])
 
     @property
     def seconds(self) -> npt.NDArray[np.int64]:

@@ -326,7 +326,7 @@ def taps(view: "View", as_json: Json = False) -> None:
 
     reports = report(view)
     for tap in reports:
-        if notice := tunnel_notice(tap.tunnelled, sum(tap.hours)):
+        if notice := tunnel_notice(tap.tunnelled, sum(tap.hours), tap.fragments):
             note(f"{tap.tap}: {notice}")
     if as_json:
         print_json(reports)

@@ -278,7 +278,7 @@ def _warn(result: "Ack | HypersumError") -> None:
     if result.tunnelled:
         from hypersum.capture.tunnels import tunnel_notice
 
-        if notice := tunnel_notice(result.tunnelled, result.packets):
+        if notice := tunnel_notice(result.tunnelled, result.packets, result.fragments):
             note(f"{result.file}: {notice}")
     unaddressed = sum(result.unaddressed.values())
     if result.new_packets and unaddressed >= LARGE_UNADDRESSED_SHARE * result.packets:

@@ -379,6 +379,7 @@ class Ack(Struct, frozen=True):
     stray_days: tuple[str, ...] = ()  # Those of `days` in which it has only stray times.
     start: str = ""  # The identity of its first 100 packets. It tells apart files that have one `head`.
     runs: Runs = ()  # For the `Parent` of an append to it.
+    fragments: int = 0  # IP fragments other than first ones, which `tunnelled` can't count.
 
     @classmethod
     def of(
@@ -401,6 +402,7 @@ class Ack(Struct, frozen=True):
             unaddressed=segment.census.unaddressed,
             days=segment.days,
             tunnelled=segment.census.tunnelled,
+            fragments=segment.census.fragments,
             left_over=segment.census.left_over,
             head=segment.head.hex(),
             lives=dict(lives),

@@ -141,6 +141,7 @@ def pack(pieces: Sequence[Piece], sample: Sample | None = None) -> PackedPieces:
         unaddressed=dict(sum((Counter(one.unaddressed) for one in each), Counter())),
         cut_short=each[-1].cut_short,
         tunnelled=dict(sum((Counter(one.tunnelled) for one in each), Counter())),
+        fragments=sum(one.fragments for one in each),
         misread_form=max(one.misread_form for one in each),
         rule=each[-1].rule,
         left_over=each[-1].left_over,

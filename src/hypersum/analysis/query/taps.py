@@ -26,6 +26,7 @@ class TapReport(Struct, frozen=True):
     overlaps: list[tuple[int, int]]  # When it has more files than writers, as the gaps are given.
     tunnelled: dict[str, int]  # Packets whose addresses are those of a mirror tunnel, by its kind.
     writers: int  # As its operator has declared them.
+    fragments: int  # IP fragments other than first ones, which `tunnelled` can't count.
 
 
 def taps(view: View) -> list[TapReport]:
@@ -36,9 +37,11 @@ def _reports(view: View, manifest: Manifest) -> list[TapReport]:
     midnight, reached_s = start_s(manifest.day), 0
     delays: dict[str, float] = {}
     tunnelled = defaultdict[str, Counter[str]](Counter)
+    fragments = Counter[str]()
     for receipt in Receipts(view.source, manifest).included:
         for index, _ in receipt.segment.added_from(receipt.first):
             tunnelled[receipt.tap].update(receipt.segment.pieces[index].census.tunnelled)
+            fragments[receipt.tap] += receipt.segment.pieces[index].census.fragments
         counts = receipt.hours
         for count in counts:
             if count.first_s <= manifest.created_s:  # Later packets come from a clock that is wrong.
@@ -65,6 +68,7 @@ def _reports(view: View, manifest: Manifest) -> list[TapReport]:
                 overlaps=[(crowd.start_s, crowd.end_s) for crowd in crowds.get(tap, ())],
                 tunnelled=dict(tunnelled[tap]),
                 writers=manifest.writers.get(tap, 1),
+                fragments=fragments[tap],
             )
         )
     return reports
