@@ -177,3 +177,4 @@ The testers, reviewers and developers that it names were language models.
 | [unreadable-paths](unreadable-paths.md) | Our own questions about paths raise when they can't tell, and CI runs the quick tests on the newest Python, where they found two more faults |
 | [empty-disks](empty-disks.md) | An empty folder replaces a known disk only on the operator's word, which lies on that disk and holds once. It also has why `health` was briefly ok after a replacement |
 | [readers-and-uploads](readers-and-uploads.md) | Readers ask for less, get pages and share half of the coordinator's time, so 30 of them delay an upload by 0.2 s and not 42 |
+| [stated-drops](stated-drops.md) | Drops that captures state become a caveat, told once and as a bound. It also has the notes on offloading and on fragmented tunnels |

@@ -125,7 +125,7 @@ def walk_exactly(rng, files):
     results, trust, noted = [], rng.randrange(3), len(data) % 2
     for details in np.empty(0, DETAIL), np.empty(limit, DETAIL):  # Asking for them rules out every short cut.
         filled, sampler = Window(Position(), 1, noted=noted).filled.copy(), Sampler(SAMPLE_MARKS + 1)
-        outputs = [np.zeros(limit * words, np.uint64) for words in (10, 1 + noted, 1 + noted, 4 + noted)]
+        outputs = [np.zeros(limit * words, np.uint64) for words in (12, 1 + noted, 1 + noted, 4 + noted)]
         stop, at, size, _ = _loops.walk(
             format, big, 0, limit, *exact, details, filled, *outputs, sampler.data, trust
         )

@@ -7,6 +7,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
+from hypersum.analysis.drops import drops_of, drops_text, merged_of, merged_text
 from hypersum.analysis.receipts import Receipts
 from hypersum.analysis.selection import Selection
 from hypersum.analysis.threads import each
@@ -29,6 +30,8 @@ Kind = Literal[
     "unsigned",
     "gaps",
     "overlap",
+    "drops",
+    "offloading",
     "unchecked",
     "other_life",
     "older_rule",
@@ -56,11 +59,12 @@ class Caveat(Struct, frozen=True, omit_defaults=True):
     taps: tuple[str, ...] = ()  # All that it is about.
     gaps: dict[str, list[tuple[int, int]]] = {}  # By tap. Half-open, in seconds from midnight.
     overlaps: dict[str, list[tuple[int, int]]] = {}  # The same, where it has more files than writers.
+    dropped: dict[str, tuple[int, int]] = {}  # By tap: the packets that it states, and the doubtful ones.
 
     @property
     def is_shortfall(self) -> bool:
         """Whether the matrices may hold less than the whole day."""
-        return self.kind not in ("older_rule", "overlap")
+        return self.kind not in ("older_rule", "overlap", "offloading")
 
     @property
     def is_doubt(self) -> bool:
@@ -116,6 +120,11 @@ def _of_day(source: Source, selection: Selection, manifest: Manifest, *, is_own:
     if crowds := overlaps_of(manifest, selection.hours_of(day)):
         times = {tap: [(crowd.start_s, crowd.end_s) for crowd in own] for tap, own in crowds.items()}
         yield Caveat(day, "overlap", _overlaps_text(manifest, crowds), tuple(crowds), overlaps=times)
+    if drops := drops_of(manifest, selection.hours_of(day), selection.taps):
+        counts = {tap: (drop.packets, drop.doubtful) for tap, drop in drops.items()}
+        yield Caveat(day, "drops", doubt + drops_text(drops), tuple(drops), dropped=counts)
+    if merged := merged_of(manifest, selection.hours_of(day), selection.taps):
+        yield Caveat(day, "offloading", f"{day} has {merged_text(merged)}", tuple(merged))
     if min(manifest.rules, default=COUNTING_RULE) < COUNTING_RULE:
         rules = " and ".join(map(str, manifest.rules))
         text = f"{day} was counted by rule {rules}, and this release counts by {COUNTING_RULE}"

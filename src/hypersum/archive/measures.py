@@ -18,7 +18,8 @@ from hypersum.plan.receipt import Receipt
 
 
 def _share(receipt: Receipt) -> tuple[object, ...]:
-    hours = [replace(hour, span=None) for hour in receipt.hours]  # A rebuild gives older receipts those.
+    # A rebuild gives older receipts those three.
+    hours = [replace(hour, span=None, dropped=0, merged=0) for hour in receipt.hours]
     return receipt.segment.key, receipt.first, receipt.segment.holes, hours, receipt.rules
 
 

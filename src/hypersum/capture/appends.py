@@ -37,6 +37,11 @@ class WholeRecords:
         return self._records.left_over
 
     @property
+    def states_drops(self) -> bool:
+        """Whether statistics among these records say that packets were dropped."""
+        return any(statement.packets for statement in self._records.stated)
+
+    @property
     def framing(self) -> bytes:
         """What the file's headers say of the records after `offset`, for `pieces.resumed`."""
         bookmark = replace(self._records.bookmark(), offset=self.offset, split=b"", zeros=0)

@@ -9,6 +9,7 @@ from hypersum.capture.sample import NEVER_US, US, Sample
 WINDOW_PACKETS = 100_000
 LEAF_WINDOWS = 64
 SHARED_START = 100  # Captures that share fewer packets than this merely start alike.
+MAX_FRAME_BYTES = 16_384  # Ethernet hardware takes no longer frame. The native walk knows this number.
 IDENTITY_VERSION = 2  # Version 1 was a digest of the file's bytes: see `old_digest`.
 COUNTING_RULE = 3  # Rises whenever the same bytes would give other packets, keys or hours.
 # Receipts rest on which packets a capture has. So one that this rule or an earlier one took is always read
@@ -56,7 +57,19 @@ class HourCount(Struct, frozen=True, gc=False, omit_defaults=True):
     last_s: int
     bytes: int | None = None  # Their wire lengths. Releases before 0.7.0 recorded none.
     bytes_fingerprint: int = 0
-    span: Span | None = None  # Releases before 0.10.0 recorded none.
+    span: Span | None = None  # Releases before 0.10.0 recorded none, nor the next two.
+    dropped: int = 0  # The packets that their records say were lost just before them.
+    merged: int = 0  # The addressed ones over MAX_FRAME_BYTES, which offloading has made of several.
+
+
+class Statement(Struct, frozen=True, array_like=True, gc=False):
+    """A writer's word on how many packets it has dropped on one interface since it started."""
+
+    start: int  # Its start as the file has it, which tells writers apart. 0 if it doesn't say.
+    interface: int
+    packets: int
+    start_s: int | None
+    end_s: int
 
 
 class PieceCensus(Struct, frozen=True, gc=False):
@@ -84,6 +97,7 @@ class PieceCensus(Struct, frozen=True, gc=False):
     sample: Sample | None = None  # Also of skipped packets. Releases before 0.7.0 took none.
     first_at_midnight: int = 0  # The number, from 1, of its first packet at 00:00:00.000000, if any.
     fragments: int = 0  # IP fragments other than first ones. Releases before 0.10.0 counted none.
+    stated: tuple[Statement, ...] = ()  # Nor read any of these. See `drops.largest`.
 
 
 class Leaf(Struct, frozen=True):

@@ -35,6 +35,7 @@ class Stop(IntEnum):
     SHORT = auto()
     DOUBT = auto()
     HEADER = auto()
+    STATISTICS = auto()
     TOO_LARGE = auto()
     DAMAGED = auto()
     NO_INTERFACE = auto()

@@ -127,6 +127,7 @@ def count_piece(
         cut_short=records.cut_short or content.cut_short,
         tunnelled=dict(sorted(cutter.tunnelled.items())),
         fragments=cutter.fragments,
+        stated=records.stated,
         left_over=records.left_over + content.left_over,
         sure=records.sure,
         sample=cutter.window.sampler.sample(),

@@ -14,9 +14,10 @@ import numpy as np
 import numpy.typing as npt
 from msgspec import Struct
 
-from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE
+from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE, Statement
 from hypersum.capture.compression import Chunk, codec_of
 from hypersum.capture.doubts import NONSENSE, Damage, Doubt, Verdict, check_left_over
+from hypersum.capture.drops import largest, read_statement
 from hypersum.capture.formats import (
     MAX_SNIFF_BYTES,
     MIN_SNIFF_BYTES,
@@ -80,6 +81,7 @@ _LINK_NAMES = {
 }
 
 _SHORT, _DOUBT, _HEADER = int(Stop.SHORT), int(Stop.DOUBT), int(Stop.HEADER)  # An enum's are slow to look up.
+_STATISTICS = int(Stop.STATISTICS)
 _CAUSES = {
     Stop.TOO_LARGE: "a record claims {size:,} bytes, over the limit of 16 MiB: the file is damaged",
     Stop.DAMAGED: NONSENSE,
@@ -141,6 +143,7 @@ class Records:
         self.left_over = 0  # The bytes at the file's end that are no whole record.
         self.sure = b""  # The identity before the last packet, if that one's payload may be overwritten.
         self.before_last = Position()  # Before the last record.
+        self.stated: tuple[Statement, ...] = ()  # Since its bookmark.
         self.may_grow = False  # Whether the file's writer may yet fill in the zeros at its end.
 
     @property
@@ -204,6 +207,11 @@ class Records:
             self._settle(window)
         elif stop == _HEADER:
             self._read_block(self.data[self.at : self.at + size])
+            self.at += size
+        elif stop == _STATISTICS:
+            block = bytes(self.data[self.at : self.at + size])
+            if statement := read_statement(block, self.framing, window.latest_s):
+                self.stated = largest((*self.stated, statement))
             self.at += size
         elif stop == Stop.NO_WIRE_LENGTH:
             self.misread_form = self.misread_form or _NO_WIRE_LENGTH

@@ -32,6 +32,8 @@ class Tally:
             (total.bytes or 0) + sums.bytes,
             (total.bytes_fingerprint + sums.bytes_fingerprint) % 2**64,
             (total.span or Span()).then(part.span),
+            total.dropped + part.dropped,
+            total.merged + part.merged,
         )
         runs = self._windows[hour]
         start = runs.pop()[0] if runs and runs[-1][1] >= part.window else part.window

@@ -38,6 +38,8 @@ class HourKeys:
     keys: dict[Section, Words]  # One for each packet, in the file's order. No section is empty.
     sums: Sums
     span: Span
+    dropped: int
+    merged: int
 
     @property
     def epoch_hour(self) -> int:
@@ -106,8 +108,9 @@ class Window:
         position = [after.latest_s, after.packets, *np.frombuffer(after.identity, "<i8"), after.summed]
         self.filled = np.array([0, 0, 0, 0, *position, noted, *[0] * len(tunnels.KINDS), 0], np.int64)
         self.sampler = sampler or Sampler()
-        # A run is consecutive packets of one second: that second, its start in each section, Sums, a Span.
-        self.runs = np.empty((room, 10), np.int64)
+        # A run is consecutive packets of one second: that second, its start in each section, Sums, a Span,
+        # and the `dropped` and `merged` of an HourCount.
+        self.runs = np.empty((room, 12), np.int64)
         self._fill_next([np.empty((room, section.words + noted), np.uint64) for section in SECTIONS])
 
     def clear(self, *, keep_keys: bool = False) -> None:
@@ -165,10 +168,12 @@ class Window:
     def by_hour(self, index: int) -> Iterator[HourKeys]:
         """The packets of a window that has some, in order of hour."""
         first_s, last_s = int(self.seconds.min()), int(self.seconds.max())
-        sums, spans = self.runs[: self.filled[3], 4:7].view(np.uint64), self.runs[: self.filled[3], 7:]
+        sums, spans = self.runs[: self.filled[3], 4:7].view(np.uint64), self.runs[: self.filled[3], 7:10]
+        remarks = self.runs[: self.filled[3], 10:]
         if first_s // 3600 == last_s // 3600:
             [span] = _joined(spans, [0])
-            yield HourKeys(index, first_s, last_s, self.keys(), Sums(*sums.sum(axis=0).tolist()), span)
+            total = Sums(*sums.sum(axis=0).tolist())
+            yield HourKeys(index, first_s, last_s, self.keys(), total, span, *remarks.sum(axis=0).tolist())
             return
 
         seconds, hours, keys = self.seconds, self.seconds // 3600, self.keys()
@@ -182,18 +187,19 @@ class Window:
                 order = np.argsort(np.repeat(ranks, lengths[section]), kind="stable")
                 keys[section], lengths[section] = keys[section].take(order, axis=0), lengths[section][runs]
             seconds, hours, sums, spans = seconds[runs], hours[runs], sums[runs], spans[runs]
+            remarks = remarks[runs]
         starts = np.flatnonzero(np.diff(hours, prepend=UNTIMED - 1))  # Each hour's first run.
         bounds = {
             section: [0, *np.add.reduceat(lengths[section], starts).cumsum().tolist()] for section in keys
         }
         firsts, lasts = (extreme.reduceat(seconds, starts).tolist() for extreme in (np.minimum, np.maximum))
-        totals = np.add.reduceat(sums, starts).tolist()
+        totals, remarked = (np.add.reduceat(columns, starts).tolist() for columns in (sums, remarks))
         for rank, (first_s, last_s, span) in enumerate(
             zip(firsts, lasts, _joined(spans, starts.tolist()), strict=True)
         ):
             parts = {section: keys[section][at[rank] : at[rank + 1]] for section, at in bounds.items()}
             parts = {section: part for section, part in parts.items() if len(part)}
-            yield HourKeys(index, first_s, last_s, parts, Sums(*totals[rank]), span)
+            yield HourKeys(index, first_s, last_s, parts, Sums(*totals[rank]), span, *remarked[rank])
 
 
 def _joined(spans: npt.NDArray[np.int64], starts: list[int]) -> list[Span]:

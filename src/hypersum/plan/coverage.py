@@ -21,6 +21,7 @@ from hypersum.capture.census import SHARED_START, Span
 from hypersum.capture.holes import within
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.crowds import Crowding
+from hypersum.plan.drops import Remarks
 from hypersum.plan.manifest import Crowd, Gap
 from hypersum.plan.receipt import VOID, Common, Receipt, Segment
 from hypersum.plan.strays import number_of
@@ -199,6 +200,7 @@ class Coverage:
     gaps: Mapping[str, tuple[Gap, ...]] = field(default_factory=dict)  # Only of the taps that have some.
     grown: Mapping[bytes, bytes] = field(default_factory=dict)  # See `_name_of` and `_whole`.
     last_parts: Mapping[bytes, tuple[Part, ...]] = field(default_factory=dict)  # See `_parts_inside`.
+    remarks: Remarks = field(default_factory=Remarks)  # What the files say of themselves.
 
     @property
     def crowds(self) -> dict[str, tuple[Crowd, ...]]:
@@ -206,9 +208,10 @@ class Coverage:
         return {tap: own.crowds for tap, own in sorted(self.crowding.items()) if own.crowds}
 
     def adding(self, day: str, receipts: Iterable[Receipt]) -> "Coverage":
+        remarks = self.remarks.adding(day, receipts := [one for one in receipts if one is not VOID])
         grown, last_parts = dict(self.grown), dict(self.last_parts)
         changed: dict[str, ChainMap[bytes, tuple[Track, ...]]] = {}  # Each one's first map has the changes.
-        for receipt in (receipt for receipt in receipts if receipt is not VOID):
+        for receipt in (receipt for receipt in receipts if receipt.segment.end):
             if (tap := receipt.tap) not in changed:
                 changed[tap] = ChainMap({}, dict(self.tracks.get(tap, {})))
             name = _name_of(receipt, grown, own := changed[tap])
@@ -233,4 +236,4 @@ class Coverage:
             old.update(new)
             every[tap] = old
         gaps = {tap: gaps[tap] for tap in sorted(gaps) if gaps[tap]}
-        return Coverage(every, taps, crowding, gaps, grown, last_parts)
+        return Coverage(every, taps, crowding, gaps, grown, last_parts, remarks)

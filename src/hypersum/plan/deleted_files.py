@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 
 from xxhash import xxh3_64_intdigest
 
-from hypersum.plan.receipt import VOID, Receipt, Segment
+from hypersum.plan.receipt import Receipt, Segment
 
 
 def file_key(segment: Segment) -> bytes:
@@ -14,7 +14,7 @@ def file_key(segment: Segment) -> bytes:
 
 def _longest_of_each(receipts: Sequence[Receipt]) -> Iterable[Segment]:
     """A file is as long as its longest receipt. One too short for a `start` is part of any that it begins."""
-    segments = sorted((one.segment for one in receipts if one is not VOID), key=lambda segment: segment.end)
+    segments = sorted((one.segment for one in receipts if one.segment.end), key=lambda segment: segment.end)
     by_key = {(segment.tap, segment.key): segment for segment in segments}
     for segment in segments:
         for fact in segment.comparisons:

@@ -146,6 +146,15 @@ class Gap(Struct, frozen=True, array_like=True, gc=False):
         return self.end_s - self.start_s
 
 
+class Drop(Struct, frozen=True, array_like=True, gc=False):
+    """Packets that a tap's captures say were dropped in a stretch of time: see `plan/drops.py`."""
+
+    start_s: int  # From midnight. It may be -1, for any time before the day,
+    end_s: int  # and this 86,401, for any after it. Half-open.
+    packets: int
+    doubtful: int = 0  # Further ones, which may be of another time.
+
+
 class Measured(Struct, frozen=True, omit_defaults=True):
     """How far a snapshot's bytes and services have been added up: see `work/measuring.py`."""
 
@@ -181,6 +190,8 @@ class Manifest(Struct, frozen=True):
     measured: Measured | None = None  # Never stored either: that of its `Snapshot`.
     silent_taps: tuple[str, ...] = ()  # Unlisted taps that are in the day before, and not in this one.
     reach: dict[int, int] = {}  # Only in those of bytes: see `measuring.reach_of`.
+    drops: dict[str, tuple[Drop, ...]] = {}  # Of the taps that have some. None has before release 0.10.0.
+    merged: dict[str, dict[int, int]] = {}  # The same for `HourCount.merged`, by hour.
 
     @property
     def is_measured(self) -> bool:

@@ -88,7 +88,7 @@ def _begins(receipt: Receipt) -> bool:
     """Whether it has its file's first packets of its day."""
     if parent := receipt.segment.parent:
         return not dict(parent.days).keys() >= {*receipt.segment.days}
-    return not receipt.first
+    return receipt.first == 0 < receipt.segment.end
 
 
 def tap_hours(receipts: Iterable[Receipt], base: Mapping[str, TapHours] = {}) -> dict[str, TapHours]:

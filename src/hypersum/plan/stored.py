@@ -12,6 +12,7 @@ from msgspec import DecodeError, Meta, Raw, Struct, msgpack
 from msgspec.structs import replace
 
 from hypersum.capture.census import HourCount, Kind, PieceCensus
+from hypersum.capture.drops import largest
 from hypersum.capture.holes import Holes
 from hypersum.capture.sample import Sample, joined
 from hypersum.errors import Corrupt, HypersumError
@@ -142,6 +143,7 @@ def pack(pieces: Sequence[Piece], sample: Sample | None = None) -> PackedPieces:
         cut_short=each[-1].cut_short,
         tunnelled=dict(sum((Counter(one.tunnelled) for one in each), Counter())),
         fragments=sum(one.fragments for one in each),
+        stated=largest(statement for one in each for statement in one.stated),
         misread_form=max(one.misread_form for one in each),
         rule=each[-1].rule,
         left_over=each[-1].left_over,
@@ -214,16 +216,22 @@ def join_hours(hours: Iterable[HourCount]) -> tuple[HourCount, ...]:
                 size,
                 0 if size is None else (before.bytes_fingerprint + hour.bytes_fingerprint) % 2**64,
                 before.span and hour.span and before.span.then(hour.span),
+                before.dropped + hour.dropped,
+                before.merged + hour.merged,
             )
         sums[hour.epoch_hour] = hour
     return tuple(hour for _, hour in sorted(sums.items()))
 
 
 def agree(recorded: Sequence[HourCount], again: Sequence[HourCount]) -> bool:
-    """Whether a new count is as a recorded one, which may be from before bytes or spans were recorded."""
+    """Whether a new count is as a recorded one, which may be from before bytes or spans were recorded.
+
+    Remarks aren't compared: earlier releases made none, and another form of a capture may lack its drops.
+    """
 
     def is_same(old: HourCount, new: HourCount) -> bool:
         new = replace(new, bytes=None, bytes_fingerprint=0) if old.bytes is None else new
+        new = replace(new, dropped=old.dropped, merged=old.merged)
         return old == (new if old.span else replace(new, span=None))
 
     return len(recorded) == len(again) and all(map(is_same, recorded, again))

@@ -21,6 +21,7 @@ from hypersum.plan.admission import Offer, Verdict, judge_by_day, require_parent
 from hypersum.plan.compaction import Compaction, compaction
 from hypersum.plan.day import Day, Share, Snapshot
 from hypersum.plan.deleted_files import digests_with, lost_with
+from hypersum.plan.drops import receipts_of_statements
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part, ReceiptList
 from hypersum.plan.offers import stray_days
@@ -255,6 +256,10 @@ class DayIndex:
             stint_s *= 4  # A day that is compacted all the time mustn't put it off for ever.
         if decision.receipts:
             told = dict(notices(offer.segment, self._ledgers))
+            decision = replace(decision, receipts={**decision.receipts, **told})
+        if decision.verdict.ack:
+            ledgers = {name: ledger for name, (day, ledger) in around.items() if not day.off_site}
+            told = dict(receipts_of_statements(offer.segment, ledgers, decision.receipts))
             decision = replace(decision, receipts={**decision.receipts, **told})
         puts = dict[str, object]()
         written = [self._split(self.day(name))[0] for name in decision.receipts]

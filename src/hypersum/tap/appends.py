@@ -226,6 +226,8 @@ class Chain:
             left_over=records.left_over,
             content=cut.fed_digest.digest() if closed and not is_behind else b"",
         )
+        if closed and records.states_drops and records.position.packets:  # Even with no new packet.
+            return Append(body, parent, records, cut.digest, edges)
         if records.position.packets == (parent.packets if parent else 0):
             return None
         if self.ack and self.ack.receipt == records.position.identity.hex():
@@ -295,6 +297,7 @@ def _joined(earlier: Ack, ack: Ack) -> Ack:
         duplicate=earlier.duplicate and ack.duplicate,
         unaddressed=dict(Counter(earlier.unaddressed) + Counter(ack.unaddressed)),
         tunnelled=dict(Counter(earlier.tunnelled) + Counter(ack.tunnelled)),
+        fragments=earlier.fragments + ack.fragments,
         days=tuple(sorted({*earlier.days, *ack.days})),
         lives=earlier.lives | ack.lives,
         last_s=max(earlier.last_s, ack.last_s),

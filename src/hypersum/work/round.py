@@ -286,6 +286,8 @@ class Round:
             left_out=contents.left_out,
             gaps=dict(contents.coverage.gaps) if contents.coverage else None,
             reach=dict(contents.reach),
+            drops=dict(contents.coverage.remarks.drops) if contents.coverage else {},
+            merged=dict(contents.coverage.remarks.merged) if contents.coverage else {},
         )
         *_, root = await save_parts(
             self.site, self.manifest_blob, [*self._summaries, records.encode_manifest(manifest)]

@@ -24,7 +24,7 @@ export const twoDigits = (number) => String(number).padStart(2, "0");
 export const empty = (text) => h("p", { class: "empty" }, text);
 
 // An answer without rows. It must not pass for a quiet time if some of its packets are known to be missing.
-export const nothing = ({ caveats = [] }) => empty(caveats.some(({ kind }) => !["scaled", "overlap"].includes(kind))
+export const nothing = ({ caveats = [] }) => empty(caveats.some(({ kind }) => !["scaled", "overlap", "offloading"].includes(kind))
   ? "Nothing in the packets that are there, but some may be missing: see the caveats above." : "Nothing.");
 
 export const failure = (error) => h("p", { class: "failure", role: "alert" }, error.message);

@@ -1,0 +1,175 @@
+"""What a day's captures say of themselves: the packets that they dropped, and those that offloading merged.
+
+A count that belongs to a packet is in its receipt's hours, so it is added just as often as that packet.
+A `Statement` counts from its writer's start, so it tells only what it has beyond the earlier ones.
+Neither is part of a capture's identity. A day that already has an upload's packets takes its statements in a
+*receipt of statements*, which has no packets and no stored bytes.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from hypersum.capture.census import PieceCensus, Statement
+from hypersum.capture.drops import largest
+from hypersum.capture.sample import NEVER_US, US
+from hypersum.periods import DAY_S, start_s
+from hypersum.plan import records
+from hypersum.plan.ledger import Ledger
+from hypersum.plan.manifest import Drop
+from hypersum.plan.receipt import Receipt, Segment
+from hypersum.plan.stored import Piece, pack
+
+HOUR_S = 3600
+
+
+def statements_of(segment: Segment) -> tuple[Statement, ...]:
+    """Return a segment's statements. One that gives no start is taken to begin with its file."""
+    if not (stated := segment.census.stated):
+        return ()
+    sample, parent = segment.census.sample, segment.parent
+    firsts_s = [sample.first_us // US if sample else NEVER_US]
+    if parent:
+        firsts_s += [parent.runs[0][0] * HOUR_S] if parent.runs else [start_s(day) for day, _ in parent.days]
+    return tuple(
+        replace(one, start_s=min(one.end_s, *firsts_s)) if one.start_s is None else one for one in stated
+    )
+
+
+def _is_news(statement: Statement, known: Iterable[Statement], midnight: int) -> bool:
+    """Whether it may tell of more drops in a day. One from after the day has already bounded them all."""
+    end_s, writer = midnight + DAY_S, (statement.start, statement.interface)
+    is_then = (statement.start_s or 0) < end_s and midnight <= statement.end_s
+    earlier = (one for one in known if (one.start, one.interface) == writer)
+    return is_then and all(one.packets < statement.packets and one.end_s < end_s for one in earlier)
+
+
+def receipts_of_statements(
+    segment: Segment, ledgers: Mapping[str, Ledger], taken: Container[str]
+) -> Iterator[tuple[str, Receipt]]:
+    """Yield one for each day of an acknowledged upload's file that lacks some drops which it states.
+
+    The days that have `taken` it get them in its ordinary receipt.
+    """
+    if not (stated := [one for one in statements_of(segment) if one.packets]):
+        return
+    days = {*segment.days, *dict(segment.parent.days if segment.parent else ())}
+    for name in sorted(day for day in days if day in ledgers and day not in taken):
+        ledger = ledgers[name]
+        alike = (ledger.receipts[at].segment for head in (segment.head, b"") for at in ledger.family(head))
+        own = [one for one in alike if one.begins_like(segment) or one.start == segment.file]
+        known = [statement for one in own for statement in one.census.stated]
+        if news := tuple(one for one in stated if _is_news(one, known, start_s(name))):
+            # Without a head, it is no receipt's relative. Its `start` only names its file.
+            identity = records.digest(records.encode((segment.file, news)))
+            census = PieceCensus(0, 0, identity, b"", segment.file, (), {}, False, {}, stated=news)
+            tap = own[0].tap if own else segment.tap  # The one whose packets they are.
+            labels = segment.upload, tap, segment.name, segment.received_s
+            yield name, Receipt(Segment(*labels, pack([Piece(0, 0, census, ())])), 0, 0, (), ())
+
+
+class _Counted(NamedTuple):
+    """The drops that one file's packets state in one hour."""
+
+    first_s: int
+    last_s: int
+    packets: int
+
+
+@dataclass(frozen=True)
+class _Tap:
+    stated: dict[bytes, tuple[Statement, ...]] = field(default_factory=dict)  # By file.
+    counted: dict[tuple[bytes, int], _Counted] = field(default_factory=dict)  # By file and epoch hour.
+
+
+@dataclass(frozen=True)
+class Remarks:
+    """What some receipts of one day say. `drops` and `merged` are as in its manifest."""
+
+    drops: Mapping[str, tuple[Drop, ...]] = field(default_factory=dict)
+    merged: Mapping[str, dict[int, int]] = field(default_factory=dict)
+    taps: Mapping[str, _Tap] = field(default_factory=dict)
+
+    def adding(self, day: str, receipts: Iterable[Receipt]) -> "Remarks":
+        changed, merged = dict[str, _Tap](), defaultdict[str, Counter[int]](Counter)
+
+        def changing(tap: str) -> _Tap:
+            if tap not in changed:
+                before = self.taps.get(tap, _Tap())
+                changed[tap] = _Tap(dict(before.stated), dict(before.counted))
+            return changed[tap]
+
+        for receipt in receipts:
+            file = receipt.segment.file
+            if stated := statements_of(receipt.segment):
+                # A copy that another tap has sent states the same drops.
+                every = {**self.taps, **changed}
+                own = changing(next((tap for tap in every if file in every[tap].stated), receipt.tap)).stated
+                own[file] = largest((*own.get(file, ()), *stated))
+            for hour in receipt.hours:
+                if hour.merged:
+                    merged[receipt.tap][hour.epoch_hour % 24] += hour.merged
+                if hour.dropped:
+                    counted, key = changing(receipt.tap).counted, (file, hour.epoch_hour)
+                    old = counted.get(key, _Counted(hour.first_s, hour.last_s, 0))
+                    times_s = min(old.first_s, hour.first_s), max(old.last_s, hour.last_s)
+                    counted[key] = _Counted(*times_s, old.packets + hour.dropped)
+        drops = {**self.drops, **{tap: _drops(own, start_s(day)) for tap, own in changed.items()}}
+        totals = {
+            tap: dict(sorted((own + Counter(self.merged.get(tap))).items())) for tap, own in merged.items()
+        }
+        return Remarks(
+            {tap: drops[tap] for tap in sorted(drops) if drops[tap]},
+            dict(sorted({**self.merged, **totals}.items())),
+            {**self.taps, **changed},
+        )
+
+
+def _drops(tap: _Tap, midnight: int) -> tuple[Drop, ...]:
+    """Return a tap's drops in the day, with those joined that begin in one hour and end in one."""
+    unmatched = dict(sorted(tap.counted.items(), key=lambda item: item[1]))
+    found = [Drop(one.first_s, one.last_s + 1, one.packets) for one in unmatched.values()]
+    found += (_beyond(drop, unmatched) for drop in _rises(tap.stated))
+    joined = dict[tuple[int, int], Drop]()
+    for drop in found:
+        first_s, end_s = max(drop.start_s - midnight, -1), min(drop.end_s - midnight, DAY_S + 1)
+        if (drop.packets or drop.doubtful) and first_s < DAY_S and end_s > 0:
+            old = joined.get(hours := (first_s // HOUR_S, (end_s - 1) // HOUR_S), Drop(first_s, end_s, 0))
+            counts = old.packets + drop.packets, old.doubtful + drop.doubtful
+            joined[hours] = Drop(min(old.start_s, first_s), max(old.end_s, end_s), *counts)
+    return tuple(joined[hours] for hours in sorted(joined))
+
+
+def _rises(stated: Mapping[bytes, Sequence[Statement]]) -> Iterator[Drop]:
+    """Yield what each statement has beyond its writer's earlier ones, with times from 1970.
+
+    Without a start, nothing says whether a count began afresh with its file. So the rest of it is doubtful.
+    """
+    reached = dict[tuple[int, int], tuple[int, int]]()  # Each writer's count, and when it was stated.
+    every = (one for own in stated.values() for one in own)
+    for one in sorted(every, key=lambda one: (one.end_s, one.packets, one.start_s or 0)):
+        packets, since_s = reached.get(writer := (one.start, one.interface), (0, one.start_s or 0))
+        rise = max(one.packets - packets, 0)
+        if one.start:
+            yield Drop(since_s, one.end_s + 1, rise)
+        else:
+            yield Drop(one.start_s or 0, one.end_s + 1, rise, one.packets - rise)
+        reached[writer] = packets + rise, one.end_s
+
+
+def _beyond(drop: Drop, unmatched: dict[tuple[bytes, int], _Counted]) -> Drop:
+    """Return it without what packets of its time state too, and take those from `unmatched`."""
+    left = drop.packets + drop.doubtful
+    for key, one in list(unmatched.items()):
+        if not left or one.first_s >= drop.end_s:
+            break
+        if one.last_s >= drop.start_s:
+            left -= (same := min(left, one.packets))
+            unmatched[key] = one._replace(packets=one.packets - same)
+            if same == one.packets:
+                del unmatched[key]
+    doubtful = min(left, drop.doubtful)
+    return Drop(drop.start_s, drop.end_s, left - doubtful, doubtful)

@@ -1,0 +1,96 @@
+"""A folder's readers are told of each drop that its captures state, once, and of merged packets."""
+
+import itertools
+
+import pytest
+
+from hypersum import build
+from hypersum.periods import start_s
+from tests.support.analysis.commands import read, run
+from tests.support.capture.drops import Writer, caveat, dropped
+
+DAY, NEXT = "2026-12-01", "2026-12-02"
+NOON, MIDNIGHT = start_s(DAY) + 12 * 3600, start_s(NEXT)
+
+
+@pytest.fixture
+def add(tmp_path):
+    numbers = itertools.count()
+
+    def add(*writers, tap="east"):
+        for writer in writers:
+            (path := tmp_path / f"{next(numbers)}.pcapng").write_bytes(writer.data)
+            assert not build.build([path], tmp_path / "store", jobs=1, tap=tap, packets_only=True).refused
+        return tmp_path / "store"
+
+    return add
+
+
+def test_a_whole_day_that_states_drops_may_be_incomplete(add):
+    store = add(Writer().packets(start_s(DAY), 600, step_s=144).stating(0, start_s(DAY), MIDNIGHT - 1))
+    assert not read(store, f"manifest {DAY}")["may_be_incomplete"]
+    add(Writer().packets(start_s(DAY) + 1, 600, step_s=144).stating(5400, None, MIDNIGHT - 1), tap="west")
+    found = read(store, f"manifest {DAY}")
+    assert (found["packets"], found["may_be_incomplete"]) == (1200, True)
+    assert [(one["kind"], one["dropped"]) for one in found["caveats"]] == [("drops", {"west": [5400, 0]})]
+    text = "west's captures say that they dropped at least 5,400 packets between 00:00:01 and 24:00:00 UTC"
+    assert text in run(store, f"stats {DAY}").stderr
+    assert "dropped" not in run(store, f"stats {DAY} --tap east").stderr
+    assert "up to 5,400 packets between 03:00:00 and 04:00:00" in run(store, f"stats {DAY} --hour 3").stderr
+
+
+@pytest.mark.parametrize("order", [(0, 1, 2), (2, 0, 1)])
+@pytest.mark.parametrize(
+    ("starts", "counts", "day", "last_hour"),
+    [
+        ((0, 0, 0), (10, 10, 25), (25, 0), (0, 15)),  # One writer's count goes on through its rotations.
+        ((0, 1, 2), (10, 10, 25), (45, 0), (25, 0)),
+        ((None,) * 3, (10, 10, 25), (25, 20), (15, 10)),  # It may be either.
+    ],
+)
+def test_rotated_files_count_each_drop_once(add, order, starts, counts, day, last_hour):
+    def file(at):
+        first_s, since_s = NOON + 3600 * at, None if starts[at] is None else NOON + 3600 * starts[at]
+        return Writer().packets(first_s).stating(counts[at], since_s, first_s + 3599)
+
+    store = add(*map(file, order))
+    assert (dropped(store, DAY), dropped(store, DAY, hours=(14,))) == ({"east": day}, {"east": last_hour})
+    assert dropped(store, DAY, hours=(11, 15)) == {}
+
+
+def test_a_file_that_grows_and_comes_again_counts_each_drop_once(add):
+    writer = Writer().packets(NOON, dropped=1)
+    store = add(writer, writer)
+    assert dropped(store, DAY) == {"east": (200, 0)}
+    add(writer.stating(230, NOON, NOON + 200).packets(NOON + 3600, dropped=1))
+    assert dropped(store, DAY) == {"east": (430, 0)}
+    add(writer.stating(450, NOON, NOON + 3800), writer)  # Only its statistics are new.
+    add(writer, tap="west")
+    found = read(store, f"manifest {DAY}")
+    assert (found["packets"], found["files"], found["version"]) == (400, 1, 3)
+    assert dropped(store, DAY) == {"east": (450, 0)}
+    build.rebuild(store, DAY)
+    assert dropped(store, DAY) == {"east": (450, 0)}
+    for line in "verify {} --deep", "taps {}", "stats {} --tap east", "drill {} --by tap", "status {}":
+        assert run(store, line.format(DAY)).exit_code == 0, line
+
+
+def test_a_count_across_midnight_is_a_bound_on_each_side_and_packets_own_are_exact(add):
+    store = add(Writer().packets(MIDNIGHT - 100).stating(70, MIDNIGHT - 100, MIDNIGHT + 100))
+    add(Writer().packets(MIDNIGHT + 101).stating(75, MIDNIGHT - 100, MIDNIGHT + 301))
+    add(Writer().packets(MIDNIGHT - 50, dropped=1), tap="west")
+    assert dropped(store, DAY) == {"east": (0, 70), "west": (50, 0)}
+    assert dropped(store, NEXT) == {"east": (5, 70), "west": (150, 0)}
+    assert "at least 5 packets, and up to 70 more, between 00:00:00 and" in caveat(store, NEXT).text
+
+
+def test_merged_packets_get_a_note_and_nothing_is_missing(add):
+    writer = (
+        Writer().packets(start_s(DAY), 300, step_s=144, size=8900).packets(NOON, 3, step_s=144, size=17_000)
+    )
+    store = add(writer.packets(NOON + 432, 297, step_s=144))
+    note = caveat(store, DAY, "offloading")
+    assert "3 at east" in note.text and "ethtool -K" in note.text and "docs/tap-setup.md" in note.text
+    assert not caveat(store, DAY, "offloading", hours=(11,))
+    found = read(store, f"manifest {DAY}")
+    assert (found["packets"], found["may_be_incomplete"]) == (600, False)

@@ -1,0 +1,54 @@
+"""A cluster's readers are told of the drops that a followed file states, also in its very last bytes."""
+
+import pytest
+
+from hypersum.periods import DAY_S, start_s
+from hypersum.protocol import api
+from tests.support.analysis.commands import run
+from tests.support.capture.drops import Writer, dropped
+from tests.support.client.live import next_day, tap  # noqa: F401
+
+
+def told(tap, day):  # noqa: F811
+    tap.link.publish(day)
+    return dropped(tap.store, day)
+
+
+@pytest.mark.parametrize("packets", [20, 200])
+def test_closing_statistics_arrive_without_a_further_packet(tap, packets):  # noqa: F811
+    tap.open("a.pcapng")
+    writer = Writer()
+    for part in range(3):
+        tap.grow(writer.packets(tap.noon_s - 900 + packets * part, packets, dropped=1).data)
+        tap.wait(20)
+    assert told(tap, tap.day) == {"east": (3 * packets, 0)}
+    tap.grow(writer.stating(1000, tap.noon_s - 900, tap.noon_s).data)
+    tap.close()
+    tap.wait(20, steps=20)
+    sent = len(tap.link.sent)
+    tap.wait(120, steps=20)
+    assert (told(tap, tap.day), len(tap.link.sent)) == ({"east": (1000, 0)}, sent)
+    tap.link.upload("east", "whole.pcapng", writer.data)
+    before = tap.link.call(api.GetDay(tap.day))
+    tap.link.upload("east", "again.pcapng", writer.data)
+    assert told(tap, tap.day) == {"east": (1000, 0)} and before.packets == 3 * packets
+    assert tap.link.call(api.GetDay(tap.day)).receipts == before.receipts
+    for line in "verify {} --deep", "taps {}", "stats {} --tap east", "status {}", "rebuild {}":
+        assert run(tap.store, line.format(tap.day)).exit_code == 0, line
+    assert told(tap, tap.day) == {"east": (1000, 0)}
+
+
+def test_a_followed_files_earlier_day_hears_of_its_drops_once(tap):  # noqa: F811
+    since_s, receipts = start_s(tap.day) + DAY_S - 300, []
+    tap.open("a.pcapng")
+    tap.grow((writer := Writer().packets(since_s)).data)
+    tap.wait()
+    for part in range(1, 6):
+        writer.packets(since_s + 200 * part)
+        tap.grow(
+            writer.stating(10 * part, since_s, since_s + 200 * part + 199).data if part > 2 else writer.data
+        )
+        tap.wait()
+        receipts.append(tap.link.call(api.GetDay(tap.day)).receipts)
+    assert receipts[2] == receipts[-1]
+    assert (told(tap, tap.day), told(tap, next_day(tap.day))) == ({"east": (0, 30)}, {"east": (0, 50)})
