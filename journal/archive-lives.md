@@ -40,12 +40,22 @@ A command that publishes a smaller version on purpose need only call `Versions.d
 
 ## Costs, and what is left
 
-- Where lives really differ, readers were answered with a caveat and are now refused until somebody chooses. `days` has no place for "unknown", so it lists such a day with version 0, no packets and a caveat.
+- Where lives really differ, readers were answered with a caveat and are now refused until somebody chooses. `days` lists such a day with version 0, a caveat and no number of packets. At first it said 0 packets, which a script would have added up.
 - Until the first run after the replacement, an archive serves the deleted day. A deletion with no replacement never reaches it: to delete old days for room must stay safe.
 - An operator who deletes a day for room, and then runs `publish` on a late file of it, has replaced it. The run says so, and `--choose` undoes it.
 - A loss that no audit has found yet counts as none.
 - The catalog has one more key for each archived day, of 16 bytes a version, and at most 64 versions.
-- Release 0.9.0 reads no verdicts, and still gives the largest life.
+
+## Earlier releases
+
+Release 0.9.0 reads no verdicts, and gave the deleted life. An archive has no version number, and the only one that its reader checks is a manifest's. So each verdict follows a *fence*: an entry that it takes for the largest life, whose manifest has format 7.
+
+| Option | Where it fails |
+| --- | --- |
+| A newer format for every manifest | It shuts old readers out of all new days, and not out of the deleted life, whose manifest is written already |
+| A fence in the deleted life, with its total | `days` goes on showing the deleted total, which looks right |
+| An entry that can't be decoded | It stops `days` for the whole archive, by no check and with no advice |
+| **A fence in a life of its own, with a total that no day has** | Chosen. 0.9.0's `days` reads only names, so it shows that total, beside the request to upgrade |
 
 ## Changed tests
 

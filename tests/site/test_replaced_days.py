@@ -2,16 +2,20 @@
 
 import itertools
 import json
+import re
 import shutil
+from datetime import date, timedelta
 from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from hypersum.archive.choosing import choose, set_aside_replaced
+from hypersum.archive.entries import Entry
 from hypersum.archive.objects import ArchiveFailure
 from hypersum.archive.reading import Archive, Undecided
 from hypersum.errors import HypersumError, NotFound
+from hypersum.plan import records
 from hypersum.protocol import api
 from tests.client.commands import Traffic, cells_of, run, wait_for
 from tests.site.archives import Site, view
@@ -32,7 +36,7 @@ def new(start_module_cluster):
 
 @pytest.fixture
 def day():
-    return f"2026-10-{next(NUMBERS):02}"
+    return str(date(2026, 9, 30) + timedelta(next(NUMBERS)))
 
 
 def first_life(place, day):
@@ -51,7 +55,7 @@ def correct(site, day, *places):
 def is_refused(place, day):
     with pytest.raises(Undecided):
         cells_of(place, day)
-    return [(one.version, one.packets) for one in Archive(place).days() if one.day == day] == [(0, 0)]
+    return [(one.version, one.packets) for one in Archive(place).days() if one.day == day] == [(0, None)]
 
 
 def test_a_deleted_day_gives_way_to_its_replacement_for_readers_and_new_sites(site, new, day, tmp_path):
@@ -206,7 +210,9 @@ def test_what_an_earlier_release_replaced_is_refused_until_the_operator_chooses(
     assert "--choose" in run("top", day, "--store", tmp_path, code=1).err
     listed = run("days", "--json", "--store", tmp_path)
     [row] = json.loads(listed.out)
-    assert (row["version"], row["packets"]) == (0, 0) and replacement in row["caveats"][0]["text"]
+    assert (row["version"], row["packets"]) == (0, None) and replacement in row["caveats"][0]["text"]
+    for command in "days", "status":
+        assert run(command, "--store", tmp_path).out.split()[-3:] == [day, "0", "-"]
     new.take_back(day, replacement)
     assert new.archive(day, tmp_path).undecided and is_refused(tmp_path, day)
     assert replacement in run("archive", day, "--choose", "--store", tmp_path, code=1).err
@@ -242,3 +248,25 @@ def test_a_smaller_version_of_the_same_life_stands_if_it_names_what_it_replaces(
     held = api.HeldDay(day, version=version, replaces=(archive.version(old).snapshot.manifest.digest,))
     set_aside_replaced(archive := Archive(tmp_path), held, archive.entries_of(day))
     assert cells_of(tmp_path, day) == right
+
+
+def manifest_format_for_earlier_releases(place, day):
+    """They parse each name so, read the life with the most packets, and refuse a format above 3."""
+    archive, pattern = Archive(place), rf"({day})_([0-9a-f]+-[0-9.]+)_v([0-9]+)_([0-9]+)_([0-9]+)_([0-9a-f]+)"
+    names = filter(None, (re.fullmatch(pattern, name) for name in archive.objects.names("versions")))
+    entries = (Entry(m[1], m[2], *map(int, m.group(3, 4, 5)), m[6]) for m in names)
+    largest = max((one for one in entries if one.life.startswith(archive.life)), key=lambda one: one.packets)
+    return records.unpack(archive.part(archive.version(largest).snapshot.manifest), records.Versioned).format
+
+
+def test_earlier_releases_are_refused_just_the_days_that_have_verdicts(site, day, tmp_path):
+    site.send(other := "2026-09-01", 1)
+    site.archive(other, tmp_path)
+    correct(site, day, tmp_path)
+    assert manifest_format_for_earlier_releases(tmp_path, day) == 3
+    site.archive(day, tmp_path)
+    life = first_life(tmp_path, day)
+    for address in tmp_path, life.rpartition("-")[0]:
+        assert manifest_format_for_earlier_releases(address, day) > 3
+    assert manifest_format_for_earlier_releases(life, day) == 3
+    assert manifest_format_for_earlier_releases(tmp_path, other) == 3

@@ -13,6 +13,7 @@ from hypersum.protocol.api import HeldDay, Version
 _ENTRY = re.compile(
     r"([0-9]{4}-[0-9]{2}-[0-9]{2})_([0-9a-f]+-[0-9.]+)_v([0-9]+)_([0-9]+)_([0-9]+)_([0-9a-f]+)"
 )
+FENCE_ENDING = "-."  # Of the life of an entry that only earlier releases read: see `fences.py`.
 
 
 class Entry(NamedTuple):
@@ -47,8 +48,9 @@ class Entry(NamedTuple):
 
     @classmethod
     def parse(cls, name: str) -> Self | None:
-        m = _ENTRY.fullmatch(name)
-        return cls(m[1], m[2], int(m[3]), int(m[4]), int(m[5]), m[6]) if m else None
+        if not (m := _ENTRY.fullmatch(name)) or m[2].endswith(FENCE_ENDING):
+            return None
+        return cls(m[1], m[2], int(m[3]), int(m[4]), int(m[5]), m[6])
 
 
 def entry_of(day: HeldDay) -> Entry | None:

@@ -17,6 +17,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from hypersum import paths
+from hypersum.archive import fences
 from hypersum.archive.entries import Entry, Verdict, Word, cluster_of, may_replace
 from hypersum.archive.objects import BucketObjects, FolderObjects, is_url
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
@@ -190,6 +191,9 @@ class Archive:
         """Record the operator's word on an entry's matrix, in place of any earlier one."""
         known = self._verdicts[entry.day]
         verdict = Verdict(max((one.number for one in known), default=0) + 1, word, entry)
+        fence, content = fences.fence_for(verdict)
+        self.objects.create(f"{BLOBS}/{content.snapshot.manifest.ref.blob}", with_checksum(fences.MANIFEST))
+        self.objects.create(f"{ENTRIES}/{fence.name}", msgspec.json.encode(content))
         self.objects.create(f"{VERDICTS}/{verdict.name}", b"")
         self._verdicts[entry.day] = known | {verdict}
 
@@ -309,12 +313,12 @@ class Archive:
         return False
 
     def days(self) -> list[DayInfo]:
-        """Return its days. One whose readers are refused has version 0, and no packets."""
+        """Return its days. One whose readers are refused has version 0, and no number of packets."""
 
         def info(day: str) -> DayInfo:
             with suppress(Undecided):
                 return DayInfo(day, (entry := self.entry(day)).version, entry.packets)
-            return DayInfo(day, 0, 0)
+            return DayInfo(day, 0, None)
 
         return [info(day) for day in self.entries()]
 

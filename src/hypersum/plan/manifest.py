@@ -230,4 +230,4 @@ class DayInfo(Struct, frozen=True):
 
     day: str
     version: int
-    packets: int
+    packets: int | None  # None, with version 0, if an archive can't tell which life of the day is right.
