@@ -34,6 +34,20 @@ Only the chosen ones were built.
 Seed 721 found a real fault: a stopped watcher's open file was seen to grow without its record following, so an early copy later paid for it.
 The importer is tested on notes that the watchers of 0.5.0 to 0.9.0 wrote.
 
+## Figures
+
+These are single runs on three cores of a busy machine, with 20,160 sent files and the spool and one node in memory. The waits are polled, and so rounded up. The starts are medians of seven, taken in turn.
+
+| | 0.9.0 | Now |
+| --- | --- | --- |
+| A new file is acknowledged, s | 8.6 to 12.1 | 2.0 to 2.1 |
+| The same for a day's first file, which sets off a sign-off, s | 15.2 | 3.5 |
+| An idle watcher's share of a core | 40% | 0.7% |
+| An idle watcher's start, s, and memory, MiB | 0.40, 49 | 0.28, 33 |
+| A lone `send`, s | 0.30 | 0.30 |
+
+Idleness was measured from 10 s after the backlog for 0.9.0, and from 44 s for this design. A window from 10 s caught its thirteen sign-offs, and gave 78%. That showed two faults. Each sign-off judged all days again, and mending that gave 49%. The scan before a sign-off read the mount table for each file, and mending that took a day's first file from 9.1 s to 3.5 s.
+
 ## What is left
 
 - **The package grew,** from 5,062 lines to about 5,600, where the aim was fewer. The importer, the scanner and the claims of other clusters are new, and take about 500. The rules for lives, rotations, holed files and appends were kept whole, since each is a promise of the manual.

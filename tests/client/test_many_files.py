@@ -76,6 +76,11 @@ def test_and_before_any_sign_off(tap):
     assert tap.signed == [] and tap.watcher.book("east").busy
 
 
+def test_a_thorough_scan_tells_of_just_the_sent_file_that_is_open_again(tap):
+    with (tap.folder / "200.pcap").open("ab"):
+        assert list(tap.watcher.scanner.scan(is_thorough=True).stamps) == [tap.folder / "200.pcap"]
+
+
 PROGRAM = """
 import sys
 from pathlib import Path

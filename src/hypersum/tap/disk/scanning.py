@@ -17,6 +17,7 @@ from typing import NamedTuple
 from hypersum.tap.disk.facts import Stamp, Unfinished
 from hypersum.tap.disk.listing import READ_ANYWAY, find_captures, is_folder, is_missing, place_of
 from hypersum.tap.disk.unfinished import survey
+from hypersum.tap.disk.writers import has_any_writer, is_refused_a_lease
 
 CHECKED_FILES = 500  # Of the resting ones, in each scan.
 SAME_TIME_S = 2.0  # On some file systems, changes so far apart give a folder the same time.
@@ -70,9 +71,10 @@ class Scanner:
 
     def scan(self, *, is_thorough: bool = False) -> Scan:
         """Look once. A thorough scan trusts nothing from earlier ones."""
+        leasing = dict[Path, bool]()
         for path in list(islice(self._resting, None if is_thorough else CHECKED_FILES)):
             self._resting[path] = stamp = self._resting.pop(path)
-            if is_thorough or stamp_of(path) != stamp:
+            if stamp_of(path) != stamp or (is_thorough and _may_be_open(path, leasing)):
                 self.wake(path)
         missing = [top for top in self._tops if not is_folder(top)]
         present = [path for path in self._paths if path not in missing and not is_missing(path)]
@@ -116,6 +118,15 @@ class Scanner:
         """Return whether one of the folders that changed last has done so again since the last scan."""
         latest = nlargest(most, self.folders.items(), key=lambda item: item[1].stamp.changed_ns)
         return any(stamp_of(folder) != listing.stamp for folder, listing in latest)
+
+
+def _may_be_open(path: Path, leasing: dict[Path, bool]) -> bool:
+    """`leasing` has whether a lease tells in each folder, since finding that out costs ten times as much."""
+    with suppress(OSError), path.open("rb", buffering=0) as file:
+        if (folder := path.parent) not in leasing:
+            leasing[folder] = has_any_writer(file.fileno()) is not None
+        return not leasing[folder] or is_refused_a_lease(file.fileno()) is not False
+    return True
 
 
 def stamp_of(path: Path) -> Stamp | None:

@@ -93,6 +93,11 @@ def has_writer(descriptor: int) -> bool | None:
     if not is_local(descriptor):
         _refresh(descriptor)  # Its callers go by its size and time instead.
         return None
+    return is_refused_a_lease(descriptor)
+
+
+def is_refused_a_lease(descriptor: int) -> bool | None:
+    """The same, for a file that is known to be on a local file system."""
     # A writer that opens the file during the lease signals us, by default with a fatal SIGIO.
     fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)
     try:
