@@ -129,6 +129,11 @@ def _sizes(cells: list[dict[str, Any]]) -> list[int]:
     return [len(cells), sum(cell["packets"] for cell in cells)]
 
 
+def _first_row(rows: list[dict[str, Any]]) -> list[Any]:
+    """Each close sends further files of the last hour, so the day has a note on their overlap."""
+    return [value for field, value in rows[0].items() if field != "caveats"]
+
+
 def packet_commands(machine: Machine) -> Commands:
     """Write the list of addresses that some of the commands name, and return them all."""
     traffic, list_file = machine.job.traffic, machine.folder / "listed.txt"
@@ -142,8 +147,8 @@ def packet_commands(machine: Machine) -> Commands:
     return {
         "row": (["query", day, "--src", source], _sizes),
         "column": (["query", day, "--dst", destination], _sizes),
-        "top": (["top", day], lambda found: list(found[0].values())),
-        "long top": (["top", day, "-n", str(LONG_TOP)], lambda found: list(found[0].values())),
+        "top": (["top", day], _first_row),
+        "long top": (["top", day, "-n", str(LONG_TOP)], _first_row),
         "host": (["host", source, day], totals),
         "scanner's host": (["host", str(SCANNER), day], totals),
         "hunt": (["hunt", day], lambda found: sorted({f["address"] for f in found if f["kind"] == "scan"})),

@@ -149,7 +149,8 @@ def test_series_have_their_empty_periods(store, sql, each, length, tmp_path):
         assert [(row["n_packets"], row["n_links"]) for row in found] == series("src_key IS NOT NULL"), typed
         run(store, f"export {typed} --either 10.0.0.0/16 --each {each} --out {tmp_path}/a.parquet")
         ours = " OR ".join(within(end, ["10.0.0.0/16"]) for end in ("src", "dst"))
-        cells = f"SELECT src, dst, sum(packets), hour[:{length}] FROM cells WHERE {where} AND ({ours})"
+        period = "hour::TIMESTAMPTZ" if each == "hour" else "hour[:10]"
+        cells = f"SELECT src, dst, sum(packets), {period} FROM cells WHERE {where} AND ({ours})"
         assert sorted(sql(f"FROM '{tmp_path}/a.parquet'")) == sorted(sql(f"{cells} GROUP BY ALL")), typed
         host = [SCANNER, SERVER, "10.0.0.0/16"][n % 3]
         found = read(store, f"host {host} {typed} --each {each}")["hours"]

@@ -8,6 +8,7 @@ import pytest
 
 from hypersum.analysis.store import open_source
 from hypersum.periods import day_of, start_s
+from tests.capture.counting import count
 from tests.capture.forms import COMPRESSORS, bulk, bulk_cells
 from tests.client.commands import Traffic, json_lines, run, write
 from tests.support.capture import public
@@ -124,7 +125,7 @@ def test_public_captures_match_tshark(kind, start_cluster, tmp_path):
     expected = Counter()
     for path in public.READABLE:
         with path.open("rb") as file:
-            cells = public.count(file).cells
+            cells = count(file).cells
         public.check(path, cells)
         expected += Counter() if path.name in copies else cells
     days = {day_of(hour) for hour, _, _ in expected}

@@ -15,6 +15,7 @@ from hypersum.analysis.kept.keys import PacketKeys
 from hypersum.analysis.store import open_source
 from hypersum.errors import HypersumError
 from hypersum.periods import start_s
+from hypersum.protocol import api
 from tests.kept import traffic
 from tests.kept.traffic import DAY
 from tests.support.analysis.commands import read
@@ -37,7 +38,7 @@ def threads(tmp_path_factory):
 
 def test_threads_in_a_folder(threads, tmp_path):
     files, expected = threads
-    store = built(tmp_path, files)
+    store = built(tmp_path, files, writers=4)
     assert len(expected) > 60 and read(store, f"stats {DAY} --window 100,400 --degrees") == expected
     found = hypersum.open(store).day(DAY).windows([100, 400])
     assert [window.stats.n_links for window in found] == [row["n_links"] for row in expected]
@@ -46,8 +47,10 @@ def test_threads_in_a_folder(threads, tmp_path):
 def test_threads_on_a_cluster(threads, cluster, monkeypatch):
     files, expected = threads
     with open_source(cluster.client_file) as client, patch("hypersum.protocol.cutting.PIECE_BYTES", 2**14):
+        client.call(api.SetTap("east", listed=True, writers=4))
         for name, own in files.items():
             client.upload("east", name, traffic.pcap(own))
+        client.call(api.SignOff("east", DAY))
         client.publish(DAY)
     monkeypatch.setattr(merging, "SLICE_BYTES", 20_000)
     assert read(cluster.client_file, f"stats {DAY} --window 100,400 --degrees") == expected

@@ -93,14 +93,14 @@ def test_both_files_that_were_sent_under_one_ticket_are_repaired(tmp_path):
         coordinator = (await site.coordinator()).host.node.election.coordinator
         offer, tickets = coordinator.index.offer, []
 
-        async def under_the_first_ticket(offered, *others):
+        async def under_the_first_ticket(offered, *others, **options):
             tickets.append((segment := offered.segment).upload)
             (stripe,) = segment.stored.stripes
             renamed = replace(stripe, blob=f"captures/{tickets[0]}.piece-{len(tickets)}")
             for machine in machines:
                 machine.blobs()[stripe.shard(0)].rename(machine.folder / "blobs" / renamed.shard(0))
             segment = replace(segment, upload=tickets[0], stored=replace(segment.stored, stripes=(renamed,)))
-            return await offer(replace(offered, segment=segment), *others)
+            return await offer(replace(offered, segment=segment), *others, **options)
 
         with patch.object(coordinator.index, "offer", under_the_first_ticket):
             for stream in range(2):
