@@ -1,11 +1,11 @@
-"""A file that goes on with a run of another of its tap is refused, or else each packet counts once."""
+"""A followed file that goes on with a run of another of its tap."""
 
 from collections import Counter
 from contextlib import suppress
 
 import pytest
 
-from hypersum.errors import Refused
+from hypersum.errors import CopiedAppend, Refused
 from tests.capture import wire
 from tests.client.copies import with_days
 from tests.support.client.links import follow, link
@@ -35,11 +35,21 @@ def test_an_append_that_is_a_run_of_another_file_counts_nothing_twice(own, size)
 
 @pytest.mark.slow
 @pytest.mark.parametrize("own", [1000, 1090])
-def test_a_followed_file_that_goes_back_to_repeat_another_counts_nothing_twice(own):
+def test_a_followed_file_that_goes_back_to_repeat_another_is_a_copy_once_it_crosses_it(own):
+    """Appends that end within the other file's first second don't cross it, so their records count."""
+
     async def scenario(days):
-        await days.send(wire.pcap(link(48_000)))
-        packets = link(4000, seed=1)[:own] + link(48_000)[10:]
-        appends = [packets[first : first + 100] for first in range(0, len(packets), 100)]
-        await require_each_once(days, link(48_000), appends)
+        await days.send(wire.pcap(other := link(48_000)))
+        packets = link(4000, seed=1)[:own] + other[10:]
+        parent, second_us = None, other[0].time_us + 10**6
+        for first in range(0, len(packets), 100):
+            append = packets[first : first + 100]
+            if first >= own and append[-1].time_us > second_us:
+                break
+            parent = await days.send(wire.pcap(append), parent)
+        with pytest.raises(CopiedAppend):
+            await days.send(wire.pcap(append), parent)
+        assert days.total == len(other) + first
+        assert await days.packets() == Counter(packet.frame for packet in other + packets[:first])
 
     with_days(scenario)
