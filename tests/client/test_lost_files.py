@@ -5,6 +5,7 @@
 import gzip
 import os
 import time
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -316,6 +317,8 @@ def test_the_ledger_has_an_acknowledgement_before_its_file_is_removed(spool, mon
     spool.add("east/b.pcap", capture_at(MONDAY, 300))
     spool.wait()
     assert stored == ["acknowledged"] and not path.exists()
+    with closing(spool.watcher.ledgers["east"]._connect()) as db:  # Each commit syncs the disk.
+        assert db.execute("PRAGMA synchronous").fetchone()[0] >= 2
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -45,8 +45,9 @@ def test_a_subfolder_that_names_another_tap_than_the_tokens_ends_no_watcher(tmp_
         tap.wait(3 * DENIED_S, steps=10)
 
 
+@pytest.mark.parametrize("is_touched", [False, True])
 def test_a_followed_file_of_a_subfolders_tap_ends_no_watcher_that_gets_a_token_for_one_tap(
-    tmp_path, cluster, past_day
+    tmp_path, cluster, past_day, is_touched
 ):
     words = "token", "create", f"only-{past_day}", "--role", "tap", "--tap", "east"
     run(*words, "--out", tmp_path / "east.toml", "--store", cluster.client_file)
@@ -55,10 +56,11 @@ def test_a_followed_file_of_a_subfolders_tap_ends_no_watcher_that_gets_a_token_f
         tap.wait(10, steps=10)
     tap.wait(10, steps=10)
     tap.link = Link(tmp_path / "east.toml")
-    (tap.folder / "lab/a.pcap").touch()  # So that the cluster is asked about it again.
+    if is_touched:
+        (tap.folder / "lab/a.pcap").touch()  # So that the cluster is asked about it again.
     tap.restart()
     with closing(tap.watcher):
         write(tap.folder / "b.pcap", Capture(tap.noon_s + 60).data())
         tap.wait(3 * DENIED_S, steps=10)
     assert tap.link.sent == [("b.pcap", 0, 600)] and (tap.folder / "lab/a.pcap").exists()
-    assert sum("--tap east" in str(one) for one in tap.lines) == 1
+    assert sum("--tap east" in str(one) for one in tap.lines) == is_touched

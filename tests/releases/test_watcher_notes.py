@@ -3,15 +3,19 @@
 import json
 import sqlite3
 import tarfile
+from base64 import b64decode
 from contextlib import closing
 from pathlib import Path
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from hypersum.tap.disk.facts import IDLE_S
 from hypersum.tap.state import digest_of, digests_of, host_digest, state_folder
 from tests.client.commands import write
 from tests.releases.watcher_notes import LEFT, LOST, SENT
+from tests.support.client.lost_files import capture_at
 from tests.support.client.notes import damage
 from tests.support.client.watcher import MONDAY, Tap
 
@@ -109,3 +113,61 @@ def test_damaged_notes_lift_no_hold(tap, suffixes):
     for suffix in suffixes:
         damage(path.with_suffix(suffix), 30)
     assert not signs_off(tap) and ("could not be read" if suffixes[1:] else "b.pcap") in tap.notes[-1]
+
+
+@pytest.mark.parametrize("release", WITH_DEBTS)
+def test_a_hold_outlasts_an_upgrade_that_comes_with_a_new_authority(tap, release):
+    unpack(release, tap)
+    tap.config = replace(tap.config, ca_certificate="a new authority")
+    assert not signs_off(tap) and "b.pcap was removed" in tap.notes[-1]
+    tap.add("found.pcap", LOST)
+    assert signs_off(tap)
+
+
+def unpack_with_relative_paths(tap):
+    """Release 0.7.0 noted a debt's path as it was typed, here in the tap's folder."""
+    (path := unpack("0.7.0", tap)).with_suffix(".holds").unlink()
+    with closing(sqlite3.connect(path)) as db, db:
+        for key, value in db.execute("SELECT key, value FROM entries WHERE kind = 'debts'").fetchall():
+            for debt in (debts := json.loads(value)).values():
+                debt["path"] = b64decode(debt["path"]).rpartition(b"/")[2]
+            change = "UPDATE entries SET value = ? WHERE kind = 'debts' AND key = ?"
+            db.execute(change, [msgspec.json.encode(debts), key])
+
+
+def signed_from(tap, folder, seed, name=None):
+    """Return the taps that a watcher of another folder signs off, once that has a new file."""
+    tap.folder, home = folder, tap.folder
+    tap.add(f"{'east/' * (folder == home.parent)}{seed}.pcap", capture_at(MONDAY, 100 * seed))
+    signs_off(tap, tap=name)
+    tap.folder = home
+    return [signer for signer, _ in tap.signed]
+
+
+@pytest.mark.parametrize("way", ["above", "link"])
+def test_a_hold_with_a_relative_path_is_found_by_another_way_to_its_folder(tap, tmp_path, way):
+    unpack_with_relative_paths(tap)
+    (tmp_path / "north").symlink_to(tap.folder)
+    folder = tmp_path if way == "above" else tmp_path / "north"
+    assert not signed_from(tap, folder, 5) and any("b.pcap was removed" in note for note in tap.notes)
+    tap.add("found.pcap", LOST)
+    assert signed_from(tap, folder, 6)
+
+
+def test_a_hold_with_a_relative_path_stays_with_its_own_tap(tap, tmp_path, monkeypatch):
+    unpack_with_relative_paths(tap)
+    (west := tmp_path / "west").mkdir()
+    monkeypatch.chdir(west)
+    assert signed_from(tap, west, 5) == ["west"]
+    assert not signs_off(tap) and "b.pcap was removed" in tap.notes[-1]
+    tap.add("found.pcap", LOST)
+    assert signs_off(tap)
+
+
+def test_a_hold_with_a_relative_path_is_paid_for_all_the_taps_watchers(tap, tmp_path, monkeypatch):
+    unpack_with_relative_paths(tap)
+    (west := tmp_path / "west").mkdir()
+    monkeypatch.chdir(west)
+    assert not signed_from(tap, west, 5, "east")
+    tap.add("found.pcap", LOST)
+    assert signs_off(tap) and signed_from(tap, west, 6, "east") == ["east"]

@@ -110,6 +110,9 @@ class OldNotes:
             watcher = self._watcher if notes is self._own else notes.name
             rows: dict[bool, list[Row]] = {True: [], False: []}  # By whether they are this tap's.
             for taps, file in _debts(notes, taken):
+                if notes is self._own and not file.folder.is_absolute():
+                    named = (real for real in self._reals if real.name in taps)
+                    file = replace(file, folder=next(named, file.folder))
                 rows[not taps.isdisjoint({book.tap, ""})].append(
                     (FILES, file.key, replace(file, watcher=notes.name))
                 )
@@ -120,7 +123,8 @@ class OldNotes:
                     )
             if notes.unread and (notes is self._own or not notes.owner or rows[True]):
                 yield Holds(notes.name, [(NOTES, UNREAD, notes.unread)], True, True)
-            yield from (Holds(notes.name, rows[is_of_tap], is_of_cluster, is_of_tap) for is_of_tap in rows)
+            yield Holds(notes.name, rows[True], is_of_cluster or not notes.owner, True)  # It may be this one.
+            yield Holds(notes.name, rows[False], is_of_cluster, False)
         if self._all:
             book.put(NOTES, done, "yes")
 
