@@ -1,5 +1,6 @@
 """Watchers that feed two clusters from one spool never remove each other's unsent files."""
 
+import shutil
 from pathlib import Path
 
 import pytest
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 from hypersum.tap.run import take_over
 from hypersum.tap.sender import Sender
 from hypersum.tap.sending import send
+from hypersum.tap.state import state_folder
 from hypersum.tap.watch import Watcher
 from tests.client.spools import NotingCluster
 from tests.support.client.lost_files import capture_at
@@ -86,3 +88,62 @@ def test_another_clusters_watcher_of_other_folders_keeps_nothing(sites, tmp_path
     (tmp_path / "west").mkdir()
     sites.start(sites.second, "second.toml", tmp_path / "west")
     assert sites.rotate(3) == ["3.pcap"]
+
+
+def test_a_running_watcher_claims_its_files_again_when_the_state_folder_is_emptied(sites):
+    sites.start(sites.second, "second.toml")
+    sites.rotate(1)
+    sites.watchers.pop("first.toml").close()
+    shutil.rmtree(state_folder())
+    sites.second.up = False
+    sites.start(sites, "first.toml", remove_sent=True)
+    sites.rotate(0)
+    take_over(Sender(sites), [sites.folder])  # It must still be seen to run.
+    assert "2.pcap" in sites.rotate(2)
+    sites.second.up = True
+    assert sites.rotate(0) == ["3.pcap"]
+
+
+def move_the_spool(sites, how, *, stops):
+    """Do so in the second cluster's outage, and start the first one's watcher again."""
+    sites.start(sites.second, "second.toml")
+    sites.rotate(1)
+    for store in ["first.toml", *["second.toml"] * stops]:
+        sites.watchers.pop(store).close()
+    sites.second.up, old = False, sites.folder
+    sites.folder = old.with_name("north") if how == "renamed" else old.parent / "larger/east"
+    old.rename(sites.folder) if how == "renamed" else shutil.copytree(old, sites.folder)
+    if how in ("moved", "linked"):
+        shutil.rmtree(old)
+    if how == "linked":
+        old.symlink_to(sites.folder)
+    sites.start(sites, "first.toml", remove_sent=True)
+
+
+@pytest.mark.parametrize("stops", [False, True])
+@pytest.mark.parametrize("how", ["renamed", "moved", "linked", "copied"])
+def test_a_spool_that_is_moved_keeps_its_files_for_the_other_cluster(sites, how, stops):
+    move_the_spool(sites, how, stops=stops)
+    assert "2.pcap" in sites.rotate(2)
+    assert not send(Sender(sites), [sites.folder], remove_sent=True).failures
+    assert {"2.pcap", "3.pcap"} <= set(sites.names())
+    sites.second.up = True
+    stops or sites.watchers["second.toml"].close()
+    sites.start(sites.second, "second.toml")
+    assert sites.rotate(0) == ["3.pcap"] and len(dict(sites.second.sent)) == 3
+
+
+@pytest.mark.parametrize("stops", [False, True])
+def test_a_tap_can_leave_a_shared_spool_on_the_operators_word(sites, stops):
+    move_the_spool(sites, "copied", stops=stops)
+    assert len(sites.rotate(2)) == 3 and any("--take-over" in note for note in sites.notes)
+    take_over(Sender(sites), [sites.folder])
+    assert sites.rotate(0) == ["3.pcap"]
+
+
+def test_a_tap_of_the_same_name_that_never_shared_the_spool_keeps_nothing(sites, tmp_path):
+    sites.add("../trial/east/a.pcap", capture_at(MONDAY, 0))
+    sites.start(sites.second, "second.toml", tmp_path / "trial/east")
+    sites.rotate(1)
+    sites.watchers.pop("second.toml").close()
+    assert sites.rotate(2) == ["3.pcap"]

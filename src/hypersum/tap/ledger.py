@@ -120,6 +120,8 @@ class Ledger:
                     self._read(db)
             elif not self.is_current and any(paths.exists(self.path.with_suffix(one)) for one in REMAINS):
                 raise ValueError("it is missing or empty")
+            else:
+                self._start_afresh(0)
             self.is_current, self._stamp = True, stamp
         except FAILURES as error:
             self.is_current = self._on_failure(error, "no day is signed off until it can be read")

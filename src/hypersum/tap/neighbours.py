@@ -144,17 +144,18 @@ class OtherClusters:
     def __init__(self, cluster: str, on_note: Callable[[str], None]) -> None:
         self._cluster, self._note_once, self._ledgers = cluster, cache(on_note), dict[Path, Ledger]()
 
-    def wanted(self, files: Mapping[Path, File]) -> set[Path]:
-        """Return those of the acknowledged files that must stay for them."""
+    def wanted(self, tap: str, files: Mapping[Path, File]) -> set[Path]:
+        """Return those of a tap's acknowledged files that must stay for them."""
         sent, wanted = [file for file in files.values() if file.state is State.ACKNOWLEDGED], set[Path]()
         try:
-            for cluster, watcher, claim in state.claims() if sent else ():
-                has = cache(claim.has)
-                if cluster != self._cluster and (claimed := [file for file in sent if has(file.folder)]):
+            for cluster, watcher, claim, sharing in state.rivals(self._cluster) if sent else ():
+                reaches = cache(claim.reaches)
+                is_shared = any(tap in one.taps and tap in claim.taps for one in sharing.values())
+                if claimed := [file for file in sent if is_shared or reaches(file.folder)]:
                     books = list(self._books_of(cluster))
                     if unsent := {file.path for file in claimed if not any(_has(one, file) for one in books)}:
                         wanted |= unsent
-                        self._explain(watcher, claim)
+                        self._explain(watcher, claim, any(reaches(file.folder) for file in claimed))
         except OSError as error:
             self._note_once(f"nothing is removed, since another cluster's watcher may need it: {error}")
             return set(files)
@@ -167,11 +168,12 @@ class OtherClusters:
             if self._ledgers[path].read():
                 yield self._ledgers[path].book
 
-    def _explain(self, watcher: str, claim: state.Claim) -> None:
+    def _explain(self, watcher: str, claim: state.Claim, is_near: bool) -> None:
         store = os.fsdecode(claim.client_file) or "another cluster"
         text = f"files are kept until the watcher for {store} has sent them"
         stopped = ". It has stopped: start it, or give --take-over if it has ended for good"
-        self._note_once(text if state.is_running(watcher) else text + stopped)
+        moved = ". It watches another folder: give it this one, or give --take-over if they have parted"
+        self._note_once(text + (stopped if not state.is_running(watcher) else "" if is_near else moved))
 
 
 def _has(book: Book, file: File) -> bool:

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, TypeVar
 
 from msgspec.structs import replace
 
+from hypersum.capture.names import tap_in
 from hypersum.errors import Copy, Refused
 from hypersum.paths import real_path
 from hypersum.plan.receipt import Ack, Parent
@@ -18,6 +19,7 @@ from hypersum.tap import removal, state
 from hypersum.tap.book import Book
 from hypersum.tap.decide import Effect, Facts, Policy, Remove, decide
 from hypersum.tap.disk.facts import RETRY_S, Stamp, Unfinished
+from hypersum.tap.disk.listing import find_captures
 from hypersum.tap.disk.openings import length_of
 from hypersum.tap.file import NEVER_S, File, State
 from hypersum.tap.sender import Outcome, Sender
@@ -44,13 +46,18 @@ def measured(book: Book, file: File) -> File:
 
 
 def take_over(sender: Sender, folders: Sequence[Path]) -> None:
-    """Withdraw the claims that stopped watchers of other clusters have on these paths."""
+    """Withdraw the claims of stopped watchers that keep these paths' files for other clusters."""
     own, reals = state.cluster_of(sender.cluster.config), list(map(real_path, folders))
     given = state.Claim(frozenset(map(bytes, reals)))
-    for cluster, watcher, claim in list(state.claims()):
-        overlaps = any(map(claim.has, reals)) or any(given.has(one) for one in claim.paths)
-        if cluster != own and overlaps and not state.is_running(watcher):
+    taps = {*map(sender.tap_of, find_captures(folders)[0]), *(sender.tap or tap_in(one) for one in folders)}
+    for cluster, watcher, claim, sharing in list(state.rivals(own)):
+        is_near = claim.overlaps(given) or any(map(claim.reaches, reals))
+        earlier = [name for name, one in sharing.items() if taps & one.taps & claim.taps]
+        if (is_near or earlier) and not state.is_running(watcher):
             state.withdraw(cluster, watcher)
+        elif not is_near:  # The tap has left a spool that the other still watches.
+            for name in (name for name in earlier if not state.is_running(name)):
+                state.withdraw(own, name)
 
 
 class Driver:
@@ -82,7 +89,7 @@ class Driver:
                 from hypersum.tap.neighbours import OtherClusters
 
                 self._other_clusters = OtherClusters(self.cluster, self.sender.on_note)
-            facts.wanted = self._other_clusters.wanted(book.here)
+            facts.wanted = self._other_clusters.wanted(book.tap, book.here)
         return facts
 
     def decide(self) -> list[Effect]:

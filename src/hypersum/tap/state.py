@@ -21,6 +21,7 @@ import msgspec
 from hypersum import paths
 from hypersum.protocol.config import ClientConfig
 from hypersum.store import durable
+from hypersum.tap.disk.mounts import identity_of
 
 _MACHINE_ID = Path("/etc/machine-id")
 _FLOCK = struct.Struct("hhqqi4x")  # `struct flock`. With a length of 0, it is of the whole file.
@@ -86,6 +87,7 @@ class Claim(msgspec.Struct, frozen=True):
     folders: frozenset[bytes] = frozenset([b"/"])  # Real paths. One that can't be read may have any.
     client_file: bytes = b""
     taps: frozenset[str] = frozenset()
+    places: frozenset[str] = frozenset()  # What the folders are, under any path: see `identity_of`.
 
     @property
     def paths(self) -> list[Path]:
@@ -94,6 +96,24 @@ class Claim(msgspec.Struct, frozen=True):
     def has(self, folder: Path) -> bool:
         """Whether a real folder is, or lies in, one of them."""
         return any(map(folder.is_relative_to, self.paths))
+
+    def overlaps(self, other: "Claim") -> bool:
+        """Whether the two have a folder in common."""
+        is_nested = any(map(self.has, other.paths)) or any(map(other.has, self.paths))
+        return is_nested or not self.places.isdisjoint(other.places)
+
+    def reaches(self, folder: Path) -> bool:
+        """Whether it `has` a folder by this path or another, as after a renaming or through a mount."""
+        return self.has(folder) or not self.places.isdisjoint(places_of([folder, *folder.parents]))
+
+
+def places_of(folders: Iterable[Path]) -> frozenset[str]:
+    """Return the identities of those that can be asked about."""
+    places = set[str]()
+    for folder in folders:
+        with suppress(OSError):
+            places.add(identity_of(folder))
+    return frozenset(places)
 
 
 def claims() -> Iterator[tuple[str, str, Claim]]:
@@ -105,6 +125,18 @@ def claims() -> Iterator[tuple[str, str, Claim]]:
         except (OSError, ValueError) as error:
             if not isinstance(error, paths.ABSENT):
                 yield cluster, watcher, Claim()
+
+
+def rivals(cluster: str) -> Iterator[tuple[str, str, Claim, dict[str, Claim]]]:
+    """Yield the `claims` of other clusters, each with those of this one that it overlaps, by watcher.
+
+    A tap that has shared a spool with another cluster goes on sharing it, wherever the spool is moved.
+    """
+    found = list(claims())
+    own = {watcher: claim for other, watcher, claim in found if other == cluster}
+    for other, watcher, claim in found:
+        if other != cluster:
+            yield other, watcher, claim, {name: one for name, one in own.items() if one.overlaps(claim)}
 
 
 def may_have_others(cluster: str) -> bool:
@@ -131,7 +163,8 @@ class Presence:
         self.cluster, self._config = cluster_of(config), config
         self.watcher = digest_of((host_digest(), self.cluster, tap, sorted(map(bytes, folders))))
         own_file = bytes(client_file.absolute()) if client_file else b""
-        self.claim, self._is_written = Claim(frozenset(map(bytes, folders)), own_file), False
+        self.claim = Claim(frozenset(map(bytes, folders)), own_file, places=places_of(folders))
+        self._is_written = False
         self._lock: int | None = None
         with suppress(OSError):
             for cluster, watcher, claim in list(claims()):
@@ -145,20 +178,31 @@ class Presence:
         self.extend((), ())
 
     def extend(self, folders: Iterable[Path], taps: Iterable[str]) -> None:
-        """Claim more. If that can't be written, as on a full disk, the next call tries again."""
-        linked = {bytes(folder) for folder in folders if not self.claim.has(folder)}
-        claim = Claim(self.claim.folders | linked, self.claim.client_file, self.claim.taps | set(taps))
-        if self._is_written and claim == self.claim:
-            return
-        self.claim, self._is_written = claim, False
+        """Claim more. If that can't be written, or somebody removes it, the next call writes it again."""
+        before, folder = self.claim, state_folder()
+        linked = [one for one in folders if not before.has(one)]
+        self.claim = claim = Claim(
+            before.folders | set(map(bytes, linked)),
+            before.client_file,
+            before.taps | set(taps),
+            before.places | places_of(linked),
+        )
+        lock = folder / f"watcher-{self.watcher}.lock"
+        path = folder / f"watcher-{self.cluster}-{self.watcher}.json"
+        was_written, self._is_written = self._is_written and claim == before, False
         with suppress(OSError):  # Writing a ledger will say so.
-            durable.make_folder(folder := state_folder())
+            if self._lock is not None and not paths.exists(lock):
+                self.close()
+            elif was_written and paths.exists(path):
+                self._is_written = True
+                return
+            durable.make_folder(folder)
             if self._lock is None:
-                self._lock = os.open(folder / f"watcher-{self.watcher}.lock", os.O_RDWR | os.O_CREAT, 0o600)
+                self._lock = os.open(lock, os.O_RDWR | os.O_CREAT, 0o600)
                 fcntl.fcntl(self._lock, fcntl.F_OFD_SETLK, _FLOCK.pack(fcntl.F_RDLCK, 0, 0, 0, 0))
             for digest in digests_of(self._config):
                 (folder / f"cluster-{self.cluster}-{digest}").touch()
-            with durable.writing(folder / f"watcher-{self.cluster}-{self.watcher}.json", 0o600) as file:
+            with durable.writing(path, 0o600) as file:
                 file.write(msgspec.json.encode(claim))
             self._is_written = True
 
