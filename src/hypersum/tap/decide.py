@@ -205,6 +205,8 @@ def _why_away(file: File, now_s: float) -> str:
     path = file.folder / file.path.name
     if file.state is not State.LOST:
         return "" if now_s - file.seen_s < IDLE_S else f"it waits for {path}, which is another watcher's"
+    if file.is_unfinished:
+        return f"{path} was half copied or could not be read, and its packets have not been sent"
     if file.is_left:
         return f"{path} is unsent in a folder that is not watched"
     return f"{path} was removed or overwritten before all of it was sent"

@@ -107,6 +107,7 @@ class File(Struct, frozen=True, omit_defaults=True):
     confirmed_s: float = 0  # When the cluster last told this process that it holds all of it.
     last_day: str = ""  # The last that a lost file may have packets of.
     is_left: bool = False  # It is lost only in that no watcher has its folder.
+    is_unfinished: bool = False  # It is lost only in that it was half copied or unreadable when last seen.
 
     def to(self, state: State, **changes: Any) -> "File":
         """Return the record in another state. Raises InvariantError for a step that doesn't exist."""
@@ -182,8 +183,9 @@ class File(Struct, frozen=True, omit_defaults=True):
         """Whether this settled file leaves nothing owed of a lost one."""
         own, theirs, refusal = self.sight, lost.sight, lost.refusal
         if not theirs.first_us:
-            if not own.first_us:  # It is a file with a hole, whose bytes a whole one was found to have.
-                return self.stamp[:3] == lost.stamp[:3]
+            # It has become readable, or it is a file with a hole, whose bytes a whole one was found to have.
+            if (is_same := self.stamp[:3] == lost.stamp[:3]) or not own.first_us:
+                return is_same
             # Only its name can show the corrected file. A ring's next of that name begins after it.
             is_new = refusal and (self.settled_turn > refusal.turn or self.state is State.ACKNOWLEDGED)
             is_early = own.first_us * 1000 <= lost.stamp.modified_ns

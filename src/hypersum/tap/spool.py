@@ -3,7 +3,7 @@
 import shutil
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
-from functools import cache, partial
+from functools import cache, lru_cache, partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -23,7 +23,7 @@ from hypersum.tap.disk.openings import sight_of
 from hypersum.tap.disk.scanning import Scan, Scanner
 from hypersum.tap.disk.unfinished import VANISHED
 from hypersum.tap.disk.writers import Past
-from hypersum.tap.file import NEVER_S, File, State
+from hypersum.tap.file import NEVER_S, File, Refusal, State
 from hypersum.tap.ledger import Ledger
 from hypersum.tap.run import Driver, measured
 from hypersum.tap.sender import Sender
@@ -52,6 +52,8 @@ class Spool(Driver):
         self._taps_by_folder: dict[Path, str] = {}  # By real path, of all folders that were reached.
         self._reached: set[Path] = set()
         self._notes: set[str] = set()
+        self._owed: dict[Path, tuple[Stamp, str]] = {}  # The unfinished files, as the books last heard.
+        self._sight_of = lru_cache(maxsize=1024)(sight_of)
         self._has_scanned = False
         for tap in filter(None, {sender.tap, *self.presence.claim.taps, *self._old_notes.own_taps()}):
             self.book(tap)
@@ -91,6 +93,7 @@ class Spool(Driver):
             self._leave_earlier_files(book)
         ask = partial(self._asked, newest_ns=cache(partial(self._newest_ns, scan)))
         self._meet(found, ask, now_s)
+        self._meet_half_copied(scan.unfinished, now_s)
         for path in scan.stamps.keys() - dict(found).keys():
             if (file := books[path].here[path]).is_open or is_thorough:
                 books[path].update(ask(file))
@@ -126,8 +129,26 @@ class Spool(Driver):
                     VANISHED if isinstance(error, FileNotFoundError) else f"can't be read: {error.strerror}"
                 )
                 self.unfinished.append(Unfinished(path, reason, book.tap))
+                if reason != VANISHED:  # Like a refused file without a packet, it is known only by its name.
+                    self._owe(book, replace(file, refusal=Refusal(turn(book), path)), stamp.modified_s)
             else:
                 book.see(measured(book, ask(file)), turn(book))
+
+    def _meet_half_copied(self, unfinished: Sequence[Unfinished], now_s: float) -> None:
+        """Their packets are owed even if they go, as rsync's copy does when its link drops."""
+        for path, _, tap, stamp, opening, is_abandoned in unfinished:
+            if stamp and opening and (tap := tap or self.sender.tap):
+                with suppress(OSError):  # The next scan will tell.
+                    # A copier may give the whole file any time, so this one's says nothing of its content.
+                    undated, sight = stamp._replace(modified_ns=0), self._sight_of(path, stamp)
+                    file = File(path, self.real_folder(path.parent), undated, sight, seen_s=now_s)
+                    self._owe(self.book(tap), file, min(stamp.modified_s, now_s) if is_abandoned else now_s)
+
+    def _owe(self, book: Book, file: File, last_s: float) -> None:
+        """Note a capture that can't be sent as it is, and that may have packets up to that time."""
+        if self._owed.get(file.path) != (seen := (file.stamp, day_at(last_s))):
+            self._owed[file.path] = seen
+            book.see_away(replace(file, is_open=True, is_unfinished=True), last_s)
 
     def _asked(self, file: File, newest_ns: Callable[[Path], int]) -> File:
         """Return the record with whether the file is open now."""
@@ -206,6 +227,7 @@ class Spool(Driver):
         for note in sorted(notes - self._notes):
             self.sender.on_note(note)
         self._notes = notes
+        self._owed = {path: seen for path, seen in self._owed.items() if path in waiting}
 
     def facts(self, book: Book) -> Facts:
         facts = super().facts(book)

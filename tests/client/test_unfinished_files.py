@@ -1,0 +1,98 @@
+"""A file that was seen only half copied, unreadable or at a greater length holds its day until it is sent."""
+
+# ruff: noqa: F811 (the fixtures are imported)
+
+import gzip
+from contextlib import closing, nullcontext
+
+import pytest
+
+from hypersum.periods import start_s
+from hypersum.tap.disk.facts import IDLE_S
+from hypersum.tap.sender import Sender
+from hypersum.tap.sending import send
+from hypersum.tap.watch import Watcher
+from tests.capture import forms
+from tests.support.client.live import Capture
+from tests.support.client.lost_files import capture_at, signs_monday_off, spool  # noqa: F401
+from tests.support.client.watcher import MONDAY, TUESDAY
+from tests.support.permissions import unreadable
+
+WHOLE = capture_at(MONDAY, 300)
+NAMES = [".b.pcap.Qx81Lm", "b.pcap.part", ".incoming/b.pcap"]
+
+
+def other_watcher(spool, folder):
+    return closing(Watcher(Sender(spool), [folder], clock=lambda: spool.now_s))
+
+
+def step(spool, watcher):
+    for _ in range(4):
+        spool.now_s += 1
+        watcher.step()
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("name", NAMES)
+def test_a_copy_that_breaks_off_and_is_cleared_away_holds_its_day(spool, name, restarts):
+    with spool.open(f"east/{name}", WHOLE[:20_000]):
+        spool.wait()
+    (spool.folder / "east" / name).unlink()  # As rsync does when its link drops.
+    if restarts:
+        spool.restart()
+    assert not signs_monday_off(spool) and "b.pcap" in spool.notes[-1]
+    spool.add("east/early.pcap", WHOLE[:15_000])
+    assert not signs_monday_off(spool)
+    spool.add("east/b.pcap.gz", gzip.compress(WHOLE))
+    assert signs_monday_off(spool)
+
+
+@pytest.mark.parametrize("pack", [bytes, gzip.compress])
+@pytest.mark.parametrize("name", NAMES)
+def test_a_copy_that_is_completed_holds_nothing(spool, name, pack):
+    data = pack(WHOLE)
+    with spool.open(f"east/{name}", b"") as file:
+        for start in range(0, len(data), step := len(data) // 3):
+            file.write(data[start : start + step])
+            spool.wait()
+    (spool.folder / "east" / name).rename(spool.folder / "east/b.pcap")
+    assert signs_monday_off(spool)
+
+
+@pytest.mark.parametrize("back", ["put back", "sent by hand"])
+def test_a_file_that_goes_before_it_could_be_read_holds_its_day(spool, tmp_path, back):
+    spool.add("east/b.pcap", WHOLE)
+    with unreadable(path := spool.folder / "east/b.pcap"):
+        spool.wait()
+    path.rename(away := tmp_path / "b.pcap")
+    assert not signs_monday_off(spool) and "b.pcap" in spool.notes[-1]
+    away.rename(path) if back == "put back" else send(Sender(spool, "east"), [away])
+    assert signs_monday_off(spool)
+
+
+@pytest.mark.parametrize("then", ["stays", "is renamed", "grows", "was sent and goes"])
+def test_a_file_that_could_not_be_read_for_a_while_holds_nothing_once_it_is_sent(spool, then):
+    spool.add("east/b.pcap", WHOLE[:20_000])
+    if then == "was sent and goes":
+        spool.wait()
+    with unreadable(path := spool.folder / "east/b.pcap"):
+        spool.wait()
+    if then == "grows":
+        spool.add("east/b.pcap", WHOLE)
+    elif then != "stays":
+        path.rename(path.with_name("c.pcap")) if then == "is renamed" else path.unlink()
+    assert signs_monday_off(spool)
+
+
+@pytest.mark.parametrize("name", [".b.pcap.Qx81Lm", "b.pcap"])
+def test_such_a_file_holds_its_taps_other_watcher_too(spool, name):
+    spool.add(f"../second/east/{name}", WHOLE)
+    path = spool.folder.parent / "second/east" / name
+    with other_watcher(spool, path.parent) as other:
+        with unreadable(path) if name == "b.pcap" else nullcontext():
+            other.step()
+            assert not signs_monday_off(spool)
+        path.rename(path.with_name("b.pcap"))
+        step(spool, other)
+        spool.wait(3 * IDLE_S)
+    assert ("east", MONDAY) in spool.signed
