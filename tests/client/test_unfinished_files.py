@@ -3,11 +3,13 @@
 # ruff: noqa: F811 (the fixtures are imported)
 
 import gzip
+import sqlite3
 from contextlib import closing, nullcontext
 
 import pytest
 
 from hypersum.periods import start_s
+from hypersum.tap import ledger
 from hypersum.tap.disk.facts import IDLE_S
 from hypersum.tap.sender import Sender
 from hypersum.tap.sending import send
@@ -96,3 +98,23 @@ def test_such_a_file_holds_its_taps_other_watcher_too(spool, name):
         step(spool, other)
         spool.wait(3 * IDLE_S)
     assert ("east", MONDAY) in spool.signed
+
+
+@pytest.mark.parametrize("trouble", ["its folder can't be read", "the ledger's disk is full"])
+def test_a_watcher_that_cannot_tell_the_ledger_everything_holds_its_taps_others(spool, monkeypatch, trouble):
+    def fail(_):
+        raise sqlite3.OperationalError("database or disk is full")
+
+    spool.add("../second/east/early.pcap", capture_at(MONDAY, 100))
+    monkeypatch.setattr(ledger, "CATCH_UP_S", 0)
+    with other_watcher(spool, folder := spool.folder.parent / "second/east") as other:
+        step(spool, other)
+        spool.add("../second/east/b.pcap", WHOLE)
+        with monkeypatch.context() as patch, unreadable(folder) if "folder" in trouble else nullcontext():
+            if "full" in trouble:
+                patch.setattr(ledger.Ledger, "_changed_rows", fail)
+            other.step()
+            assert not signs_monday_off(spool) and "another of its watchers" in spool.notes[-1]
+        step(spool, other)
+        spool.wait(3 * IDLE_S)
+    assert ("east", MONDAY) in spool.signed and ("b.pcap", 600) in spool.sent

@@ -45,6 +45,7 @@ class Facts:
     )  # The last day on which files came to each.
     wanted: Container[Path] = ()  # The files that another cluster's watcher has yet to send.
     room: Mapping[Path, tuple[int, int]] = field(default_factory=dict)  # By folder, its disk and free bytes.
+    is_another_blind: bool = False  # One of the tap's other watchers is: see `state.py`.
     reached: str = ""  # The latest day in which an acknowledged file has ended.
     active_s: float = 0  # When a closed file last came, or the watcher began.
 
@@ -185,6 +186,8 @@ def _holds(book: Book, facts: Facts, policy: Policy, day: str, now_s: float) -> 
     for file in book.away.values():
         if holds(file, day, now_s):
             yield Wait(tap, day, _why_away(file, now_s), file)
+    if facts.is_another_blind:
+        yield Wait(tap, day, "another of its watchers can't read all of its folders, or write the ledger")
     if day <= book.tables[NOTES].get(UNREAD, ""):
         yield Wait(tap, day, "its ledger could not be read")
 

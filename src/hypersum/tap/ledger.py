@@ -108,6 +108,11 @@ class Ledger:
         self._saved_s, self._retry_s, self._has_failed = 0.0, 0.0, False
         self.read()
 
+    @property
+    def is_behind(self) -> bool:
+        """Whether the book has changes that could not be stored."""
+        return self._has_failed and bool(self.book.changes)
+
     def read(self, *, is_thorough: bool = True) -> bool:
         """Bring what others have written, and return whether that worked."""
         try:

@@ -69,9 +69,11 @@ class Spool(Driver):
 
     def save(self, *, at_once: bool = False) -> None:
         """Store what has changed in the books."""
-        for ledger in self.ledgers.values():
+        unknown = {item.tap for item in self.unfinished if not item.stamp}
+        for tap, ledger in self.ledgers.items():
             ledger.book.settle()
             ledger.save(at_once=at_once)
+            self.presence.show_blind(tap, ledger.is_behind or not unknown.isdisjoint({tap, None}))
 
     def scan(self, *, is_thorough: bool = False) -> None:
         """Look at the folders, and tell the books. A thorough scan asks about every file."""
@@ -234,6 +236,7 @@ class Spool(Driver):
         facts.reached, facts.active_s = self.moving.reached(book.tap), self.moving.active_s(book.tap)
         if days := unsigned(book, before=day_at(self.clock())):
             facts.missing_disks = dict(self._missing_disks(book, days[0]))
+            facts.is_another_blind = self.presence.is_another_blind(book.tap)
             facts.compressing = {
                 path for path, file in book.busy.items() if _is_being_compressed_into(book, file)
             }

@@ -4,7 +4,10 @@ cluster-C-D            Empty. D is a digest of the cluster C's authority, or tok
 ledger-C-T.sqlite      The ledger of the tap whose name has the digest T
 ledger-C-T.holds       A second copy of what holds its sign-offs
 watcher-C-W.json       The `Claim` of the watcher W
-watcher-W.lock         Locked while that runs
+watcher-W.lock         Locked at byte 0 while that runs, and at a tap's byte while it is *blind* for that tap
+
+A watcher is blind while a day may be held by something that the ledger lacks: a folder that it can't read, or
+a change that it can't store. A lock shows that even on a full disk.
 """
 
 import fcntl
@@ -24,7 +27,7 @@ from hypersum.store import durable
 from hypersum.tap.disk.mounts import identity_of
 
 _MACHINE_ID = Path("/etc/machine-id")
-_FLOCK = struct.Struct("hhqqi4x")  # `struct flock`. With a length of 0, it is of the whole file.
+_FLOCK = struct.Struct("hhqqi4x")  # `struct flock`.
 
 
 def state_folder() -> Path:
@@ -72,10 +75,15 @@ def has_ledger(cluster: str, tap: str) -> bool:
 
 
 def is_running(watcher: str) -> bool:
-    """Return whether a watcher may be running. Asking takes no lock, so it can't mislead another who asks."""
+    """Return whether a watcher may be running."""
+    return _may_be_locked(state_folder() / f"watcher-{watcher}.lock", 0)
+
+
+def _may_be_locked(path: Path, byte: int) -> bool:
+    """Asking takes no lock, so it can't mislead another who asks."""
     try:
-        with (state_folder() / f"watcher-{watcher}.lock").open("rb") as file:
-            answer = fcntl.fcntl(file, fcntl.F_OFD_GETLK, _FLOCK.pack(fcntl.F_WRLCK, 0, 0, 0, 0))
+        with path.open("rb") as file:
+            answer = fcntl.fcntl(file, fcntl.F_OFD_GETLK, _FLOCK.pack(fcntl.F_WRLCK, 0, byte, 1, 0))
     except OSError as error:
         return not isinstance(error, paths.ABSENT)
     return bool(_FLOCK.unpack(answer)[0] != fcntl.F_UNLCK)
@@ -164,7 +172,7 @@ class Presence:
         self.watcher = digest_of((host_digest(), self.cluster, tap, sorted(map(bytes, folders))))
         own_file = bytes(client_file.absolute()) if client_file else b""
         self.claim = Claim(frozenset(map(bytes, folders)), own_file, places=places_of(folders))
-        self._is_written = False
+        self._is_written, self._blind = False, set[str]()
         self._lock: int | None = None
         with suppress(OSError):
             for cluster, watcher, claim in list(claims()):
@@ -199,14 +207,33 @@ class Presence:
             durable.make_folder(folder)
             if self._lock is None:
                 self._lock = os.open(lock, os.O_RDWR | os.O_CREAT, 0o600)
-                fcntl.fcntl(self._lock, fcntl.F_OFD_SETLK, _FLOCK.pack(fcntl.F_RDLCK, 0, 0, 0, 0))
+                fcntl.fcntl(self._lock, fcntl.F_OFD_SETLK, _FLOCK.pack(fcntl.F_RDLCK, 0, 0, 1, 0))
             for digest in digests_of(self._config):
                 (folder / f"cluster-{self.cluster}-{digest}").touch()
             with durable.writing(path, 0o600) as file:
                 file.write(msgspec.json.encode(claim))
             self._is_written = True
 
+    def show_blind(self, tap: str, is_blind: bool) -> None:
+        """Show the tap's other watchers whether this one is."""
+        if self._lock is not None and is_blind != (tap in self._blind):
+            kind = fcntl.F_RDLCK if is_blind else fcntl.F_UNLCK
+            with suppress(OSError):
+                fcntl.fcntl(self._lock, fcntl.F_OFD_SETLK, _FLOCK.pack(kind, 0, self._byte_of(tap), 1, 0))
+                self._blind ^= {tap}
+
+    def is_another_blind(self, tap: str) -> bool:
+        """Return whether one of the tap's other watchers may be."""
+        with suppress(OSError):
+            locks = paths.listed(state_folder(), "watcher-*.lock")
+            others = (path for path in locks if path.stem != f"watcher-{self.watcher}")
+            return any(_may_be_locked(path, self._byte_of(tap)) for path in others)
+        return False  # The ledger can't be read either, which holds every day.
+
+    def _byte_of(self, tap: str) -> int:
+        return 1 + int(digest_of((self.cluster, tap))[:12], 16)
+
     def close(self) -> None:
         if self._lock is not None:
             os.close(self._lock)
-        self._lock, self._is_written = None, False
+        self._lock, self._is_written, self._blind = None, False, set()
