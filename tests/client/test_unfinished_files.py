@@ -118,3 +118,34 @@ def test_a_watcher_that_cannot_tell_the_ledger_everything_holds_its_taps_others(
         step(spool, other)
         spool.wait(3 * IDLE_S)
     assert ("east", MONDAY) in spool.signed and ("b.pcap", 600) in spool.sent
+
+
+@pytest.mark.parametrize("padding", [0, 500])
+@pytest.mark.parametrize("is_new", [False, True])
+def test_an_open_file_that_comes_back_shorter_holds_its_day_unless_only_zeros_went(spool, is_new, padding):
+    spool.up = False
+    with spool.open("east/b.pcap", WHOLE[:10_000]) as file:
+        if not is_new:
+            spool.restart()
+            spool.watcher.step()
+        file.write(WHOLE[10_000:] + bytes(padding))
+        spool.wait()
+        spool.watcher.close()
+        file.truncate(len(WHOLE) if padding else 20_000)  # As a power cut may.
+    spool.up = True
+    spool.restart()
+    assert signs_monday_off(spool) == bool(padding)
+    spool.signed = []
+    spool.add("east/found.pcap", WHOLE)
+    assert signs_monday_off(spool)
+
+
+def test_a_lost_file_holds_the_day_of_the_packets_that_follow_its_first_ones(spool):
+    packets = Capture(start_s(TUESDAY)).packets
+    packets[3:6] = [(start_s(TUESDAY) - 1, frame) for _, frame in packets[3:6]]
+    spool.up = False
+    spool.add("east/b.pcap", forms.pcap(packets))
+    spool.wait()
+    (spool.folder / "east/b.pcap").unlink()
+    spool.up = True
+    assert not signs_monday_off(spool) and "b.pcap was removed" in spool.notes[-1]

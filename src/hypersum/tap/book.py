@@ -131,11 +131,13 @@ class Book:
         """Note a content that is new here. It takes the place of the records that it continues."""
         known = [*self.alike(file), *filter(None, [self.files.get(file.key)])]
         begun = min((one.begun for one in known if file.sight.first_us), default=(turn, file.seen_s))
-        file, is_growth = replace(file, begun=begun), False
+        file, is_growth = replace(file, begun=begun, is_all_new=file.past is Past.EMPTIED), False
         if (before := self._inodes.get(file.stamp.inode)) and file.stamp.size >= before.stamp.size:
             if file.past is Past.EMPTIED:  # It isn't new after all.
                 file = replace(file, past=before.past)
             has_grown = before.stamp.size < file.stamp.size and before.sight.head and file.is_alike(before)
+            is_all_new = before.is_all_new and before.is_open and file.is_alike(before)
+            file = replace(file, is_all_new=is_all_new or before.stamp.size < file.stamp.size)
             if has_grown and before.was_seen_closed:
                 self.put(NOTES, REOPENED, day_at(file.seen_s))
         for earlier in known:

@@ -95,6 +95,7 @@ class File(Struct, frozen=True, omit_defaults=True):
     is_guessed: bool = False  # Linux won't say, so `is_open` means that its folder has no newer file.
     was_seen_closed: bool = False  # It still had this stamp after Linux had said that it had no writer.
     past: Past = Past.UNKNOWN
+    is_all_new: bool = False  # It began empty or has grown, so it doesn't end with an older capture's bytes.
     seen_s: float = 0  # When this process first found this content.
     begun: tuple[int, float] = (0, 0)  # The turn and time at which its capture was first seen, in any file.
     retry_s: float = 0  # It is neither sent nor removed before then.
@@ -137,7 +138,12 @@ class File(Struct, frozen=True, omit_defaults=True):
     @property
     def first_day(self) -> str:
         """Nothing shows how early the packets of a file are that can't be read."""
-        return day_at(self.sight.earliest_us // 10**6) if self.sight.earliest_us else ""
+        earliest_s, opening = self.sight.earliest_us // 10**6, self.sight.opening
+        return (
+            day_at(min(earliest_s, opening.earliest_s if opening else earliest_s))
+            if self.sight.earliest_us
+            else ""
+        )
 
     def span_with(self, ack: Ack) -> tuple[int, int]:
         """Return its `span`. Only an acknowledgement shows which times are strays."""
@@ -175,8 +181,12 @@ class File(Struct, frozen=True, omit_defaults=True):
 
     def continues(self, earlier: "File") -> bool:
         """Whether it is the same file, grown or renamed, so that it is owed in the earlier record's place."""
-        # An open file that shrinks has given back reserved room, or the rest of what it was written over.
-        may_shrink = earlier.is_open and earlier.state is not State.LOST and self.is_alike(earlier)
+        # An open file may give back reserved zeros, or the rest of what it was written over.
+        was, lost_bytes = earlier.sight, earlier.stamp.size - self.stamp.size
+        were_spare = was.has_room or lost_bytes <= was.zeros or not earlier.is_all_new
+        may_shrink = (
+            were_spare and earlier.is_open and earlier.state is not State.LOST and self.is_alike(earlier)
+        )
         return self.stamp.inode == earlier.stamp.inode and (may_shrink or self.covers(earlier))
 
     def pays_for(self, lost: "File") -> bool:

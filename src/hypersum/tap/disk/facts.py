@@ -62,6 +62,7 @@ class Sight(Struct, frozen=True, omit_defaults=True):
     start: bytes = b""  # The identity of its first 100 packets, by which the cluster knows it.
     opening: Opening | None = None
     has_room: bool = False  # It ends in reserved zeros, so it can gain packets without growing.
+    zeros: int = 0  # How many bytes at its end are zeros, if they are too few for that.
     length: int = 0  # Of its content, or 0 if it is compressed and hasn't been measured.
     is_broken: bool = False  # Its compression ends early.
 

@@ -33,12 +33,14 @@ def sight_of(path: Path, stamp: Stamp) -> Sight:
             file.seek(0)
             start = identities(file, None, last=True, after=[SHARED_START])[0]
         file.seek(0)
+        end = os.pread(file.fileno(), min(stamp.size, len(ROOM)), max(0, stamp.size - len(ROOM)))
         return replace(
             sight,
             codec=codec.name if codec else "",
             start=start,
             opening=_opening(file),
-            has_room=os.pread(file.fileno(), len(ROOM), max(0, stamp.size - len(ROOM))) == ROOM,
+            has_room=end == ROOM,
+            zeros=len(end) - len(end.rstrip(b"\0")),
             length=0 if codec else stamp.size,
         )
 
