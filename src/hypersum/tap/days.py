@@ -12,9 +12,9 @@ from hypersum.capture.census import SHARED_START
 from hypersum.plan.deleted_files import digest_with
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
-from hypersum.tap.book import DAYS, LIVES, Book
+from hypersum.tap.book import DAYS, LIVES, NOTES, Book
 from hypersum.tap.disk.facts import IDENTITY_DIGITS, forms_of
-from hypersum.tap.file import File
+from hypersum.tap.file import File, State
 
 KEPT_FILES = 50_000  # Of signed days. If an older one is deleted, it needs `send --done`.
 NO_TIME = -1
@@ -119,6 +119,20 @@ def sign_off_call(book: Book, day: str) -> api.SignOff:
         resent_packets=sum(held.own_packets for held in files.values()),
         resent_digest=digest or None,
     )
+
+
+def doubt_copies(book: Book, day: str) -> None:
+    """Have a day's copies judged again once in each later life, since what they copied may not be back.
+
+    That waits for the sign-off, by when the tap's own files are, so that no slice comes before its source.
+    """
+    rows = (row for key, row in book.tables[LIVES].items() if key[0] == day)
+    life = max((held.life for row in rows for held in row.values()), default=0)
+    copies = [file for file in book.here.values() if file.state is State.COPY and file.first_day == day]
+    if life and copies and book.tables[NOTES].get(note := f"copies of {day}") != str(life):
+        book.put(NOTES, note, str(life))
+        for file in copies:
+            book.update(file.to(State.SEEN), is_urgent=True)
 
 
 def note_signed(book: Book, day: str) -> None:

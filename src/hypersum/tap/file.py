@@ -46,7 +46,7 @@ NEXT_STATES: dict[State, set[State]] = {
     State.FOLLOWING: {State.SEEN, State.LOST, *_VERDICTS},
     State.ACKNOWLEDGED: {State.SEEN, State.REMOVED},  # The first if the cluster can't confirm it any more.
     State.REFUSED: {State.SEEN, State.LOST},
-    State.COPY: {State.REMOVED},
+    State.COPY: {State.SEEN, State.REMOVED},  # The first if its day has been deleted.
     State.LOST: set(),
     State.REMOVED: set(),
 }

@@ -316,6 +316,8 @@ class Watcher(Spool):
             self.sender.on_note(_held_note(one.tap, one.day, str(error)))
         except HypersumError as error:
             return self._on_refusal(one, str(error), RETRY_S, 0)
+        else:
+            days.doubt_copies(book, one.day)
         days.note_signed(book, one.day)
         self._refusals.pop(one, None)
 
