@@ -12,6 +12,8 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.tap.disk.facts import IDLE_S
+from hypersum.tap.sender import Sender
+from hypersum.tap.sending import send
 from hypersum.tap.state import digest_of, digests_of, host_digest, state_folder
 from tests.client.commands import write
 from tests.releases.watcher_notes import LEFT, LOST, SENT
@@ -171,3 +173,10 @@ def test_a_hold_with_a_relative_path_is_paid_for_all_the_taps_watchers(tap, tmp_
     assert not signed_from(tap, west, 5, "east")
     tap.add("found.pcap", LOST)
     assert signs_off(tap) and signed_from(tap, west, 6, "east") == ["east"]
+
+
+def test_files_that_are_sent_by_hand_before_the_first_start_hold_nothing(tap):
+    unpack("0.9.0", tap)
+    tap.add("b.pcap", LOST)
+    assert not send(Sender(tap), [tap.folder], remove_sent=True).failures and not tap.names()
+    assert signs_off(tap)

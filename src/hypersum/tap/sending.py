@@ -142,10 +142,10 @@ class _Run(Driver):
         self.sender.on_note(f"{file.path}: not removed: it is open, or has changed since it was sent")
 
     def _ledger(self, tap: str) -> "Ledger | None":
-        """Return the tap's ledger, if a watcher has begun one."""
+        """Return the tap's ledger, if a watcher has begun one, or will from old notes."""
         if tap not in self._ledgers:
             self._ledgers[tap] = None
-            if state.has_ledger(self.cluster, tap):
+            if state.has_ledger(self.cluster, tap) or state.has_old_notes():
                 from hypersum.tap.ledger import Ledger
 
                 path = state.ledger_path(self.cluster, tap)

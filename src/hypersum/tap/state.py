@@ -74,6 +74,13 @@ def has_ledger(cluster: str, tap: str) -> bool:
     return True
 
 
+def has_old_notes() -> bool:
+    """Return whether a watcher of an earlier release has left notes: see `old_notes.py`."""
+    with suppress(OSError):
+        return any(paths.listed(state_folder(), "watch-*"))
+    return False
+
+
 def is_running(watcher: str) -> bool:
     """Return whether a watcher may be running."""
     return _may_be_locked(state_folder() / f"watcher-{watcher}.lock", 0)
