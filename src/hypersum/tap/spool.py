@@ -131,7 +131,8 @@ class Spool(Driver):
                     VANISHED if isinstance(error, FileNotFoundError) else f"can't be read: {error.strerror}"
                 )
                 self.unfinished.append(Unfinished(path, reason, book.tap))
-                if reason != VANISHED:  # Like a refused file without a packet, it is known only by its name.
+                # Unless it was read before, only its name is known, as of a refused file without a packet.
+                if reason != VANISHED and file.key not in book.files:
                     self._owe(book, replace(file, refusal=Refusal(turn(book), path)), stamp.modified_s)
             else:
                 book.see(measured(book, ask(file)), turn(book))
