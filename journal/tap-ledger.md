@@ -48,11 +48,26 @@ These are single runs on three cores of a busy machine, with 20,160 sent files a
 
 Idleness was measured from 10 s after the backlog for 0.9.0, and from 44 s for this design. A window from 10 s caught its thirteen sign-offs, and gave 78%. That showed two faults. Each sign-off judged all days again, and mending that gave 49%. The scan before a sign-off read the mount table for each file, and mending that took a day's first file from 9.1 s to 3.5 s.
 
+## What independent use found
+
+Some forty scenes were run with real processes. Kills and an outage beside tcpdump (`-z gzip`, `-z zstd`) and dumpcap gave exact totals. These went wrong:
+
+| Scene | Fault | Rule now |
+| --- | --- | --- |
+| The spool of two clusters is moved, linked or mounted elsewhere in one's outage | The other's watcher removed unsent files | A claim names its folders' identities too, and a tap that has shared a spool goes on sharing it. Claiming by the tap's name alone was rejected, since a trial cluster's tap of that name would fill a real spool |
+| The state folder is emptied under a running watcher | The same | It writes its claim and lock again |
+| rsync's link drops, or an unreadable file is removed | Signed off without it, as in 0.9.0 | Each has a lost record from its first sight, which the tap's other watchers see too. Owing every removed half copy failed a test of 0.9.0's "complete or remove it", so removing a closed one still frees its day |
+| A tap's second watcher can't read its folder, or the ledger's disk is full | The first signed off | A lock shows that it is blind. A row couldn't, on a full disk |
+| An open file comes back shorter | Signed off, as in 0.9.0 | Only zeros, or what may be an older capture's tail, may go |
+| A lost file begins at midnight, with later packets of the day before | That day was signed off, as in 0.9.0 | Its first day is that of its opening |
+| A copy's day is deleted, and what it copied doesn't come back | It was counted nowhere | It is judged again after the sign-off. Doing so at the deletion would count a slice before its source |
+| `send --remove-sent` runs between an upgrade and the watcher's start | Its files passed for lost | It begins the ledger if there are old notes |
+
 ## What is left
 
 - **The package grew,** from 5,062 lines to about 5,600, where the aim was fewer. The importer, the scanner and the claims of other clusters are new, and take about 500. The rules for lives, rotations, holed files and appends were kept whole, since each is a promise of the manual.
-- An open file that shrinks in its inode still continues its record, as `rsync --inplace` needs. A kill forgets up to three seconds of an open file's growth. In both cases a shorter copy can then pay.
-- Half-copied files are not in the ledger, so they hold only their own watcher.
+- An open file that shrinks in its inode still continues its record if it was never seen empty or growing, as `rsync --inplace` needs. A kill forgets up to three seconds of an open file's growth. In both cases a shorter copy can then pay.
+- A stopped watcher can't show that it was blind, and old notes make no claim for another cluster.
 - The list of files that 0.9.0's `send --remove-sent` removed is not taken over. If a stopped watcher owed one, its day needs `send --done`.
 
 ## Changed tests
@@ -65,3 +80,18 @@ Idleness was measured from 10 s after the backlog for 0.9.0, and from 44 s for t
 | `test_removal.py`, `test_done.py` | Notes without change times are now the real ones of 0.5.0. The test of a sign-off's fields for older nodes went |
 | `test_lost_files.py` | The ledger is read at the removal, where calls of `fsync` were counted |
 | `test_other_files.py`, `test_rotations.py`, `test_rotation.py` | A restart no longer sends kept files again, so the first touches its file. The second turns bundles off, and the third calls `rest` |
+
+### Second reading
+
+All tests that were changed or deleted from 92fd6120 to a933ebe9 were read. Most changes are of names only.
+
+| Test | Verdict |
+| --- | --- |
+| The deleted cases with relative paths of 0.7.0, and with notes that name no owner under a new authority | **Weaker.** The real notes had neither, and the importer had lost two holds: one through a link of another name, and one of 0.6.0. All are back in `test_watcher_notes.py`, on real notes, and the importer is fixed |
+| `test_lost_files.py` | **Weaker:** it showed the order, but no longer a sync. It now also requires that commits are synchronous |
+| `test_other_files.py` | **Weaker:** the untouched file went untested. It now runs both ways |
+| The two that asked for a sign-off beside another watcher's unsent file; the second watcher that was locked out; two hosts with one home | Right. The old answers contradict one ledger for a tap, and the new ones check both the wait and its end |
+| `test_live_faults.py` | As strict. A transaction is the only stored step, and a dead watcher no longer saves |
+| `test_sign_off.py` and `test_stray_beginnings.py`, with notes of 0.5.0 and 0.7.0 | As strict for the decision. They edit the book, so a deleted day isn't tested through the importer |
+| `test_rotation.py`, `test_rotations.py`, `test_removal.py`, `test_live.py`, `test_tcpdump.py`, `test_watcher_troubles.py` | As strict |
+| The sign-off's fields for older nodes | Rightly gone: mixed clusters aren't supported |

@@ -49,6 +49,14 @@ def test_a_copy_that_breaks_off_and_is_cleared_away_holds_its_day(spool, name, r
     assert signs_monday_off(spool)
 
 
+def test_a_closed_copy_that_the_operator_removes_as_told_holds_nothing(spool):
+    with spool.open("east/b.pcap.part", WHOLE[:20_000]):
+        spool.wait()
+    assert not signs_monday_off(spool) and any("complete or remove it" in note for note in spool.notes)
+    (spool.folder / "east/b.pcap.part").unlink()
+    assert signs_monday_off(spool)
+
+
 @pytest.mark.parametrize("pack", [bytes, gzip.compress])
 @pytest.mark.parametrize("name", NAMES)
 def test_a_copy_that_is_completed_holds_nothing(spool, name, pack):

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from hypersum.capture.names import tap_in
 from hypersum.paths import real_path
 from hypersum.tap import neighbours, old_notes, state
-from hypersum.tap.book import DISKS, NOTES, REOPENED, Book
+from hypersum.tap.book import DISKS, FILES, NOTES, REOPENED, Book
 from hypersum.tap.day_end import MovingOn
 from hypersum.tap.days import unsigned
 from hypersum.tap.decide import Facts, Policy
@@ -23,7 +23,7 @@ from hypersum.tap.disk.openings import sight_of
 from hypersum.tap.disk.scanning import Scan, Scanner
 from hypersum.tap.disk.unfinished import VANISHED
 from hypersum.tap.disk.writers import Past
-from hypersum.tap.file import NEVER_S, File, Refusal, State
+from hypersum.tap.file import NEVER_S, File, Key, Refusal, State
 from hypersum.tap.ledger import Ledger
 from hypersum.tap.run import Driver, measured
 from hypersum.tap.sender import Sender
@@ -53,6 +53,7 @@ class Spool(Driver):
         self._reached: set[Path] = set()
         self._notes: set[str] = set()
         self._owed: dict[Path, tuple[Stamp, str]] = {}  # The unfinished files, as the books last heard.
+        self._broken_off: dict[Path, tuple[Book, Key]] = {}  # Those of them that are closed copies.
         self._sight_of = lru_cache(maxsize=1024)(sight_of)
         self._has_scanned = False
         for tap in filter(None, {sender.tap, *self.presence.claim.taps, *self._old_notes.own_taps()}):
@@ -138,7 +139,14 @@ class Spool(Driver):
                 book.see(measured(book, ask(file)), turn(book))
 
     def _meet_half_copied(self, unfinished: Sequence[Unfinished], now_s: float) -> None:
-        """Their packets are owed even if they go, as rsync's copy does when its link drops."""
+        """One that goes while it is being written is lost, as rsync's copy is when its link drops.
+
+        Of a closed one, the operator is told to complete or remove it, so its removal is their word.
+        """
+        before, self._broken_off = self._broken_off, {}
+        for path in before.keys() - {item.path for item in unfinished}:
+            book, key = before[path]
+            book.put(FILES, key, None)
         for path, _, tap, stamp, opening, is_abandoned in unfinished:
             if stamp and opening and (tap := tap or self.sender.tap):
                 with suppress(OSError):  # The next scan will tell.
@@ -146,6 +154,8 @@ class Spool(Driver):
                     undated, sight = stamp._replace(modified_ns=0), self._sight_of(path, stamp)
                     file = File(path, self.real_folder(path.parent), undated, sight, seen_s=now_s)
                     self._owe(self.book(tap), file, min(stamp.modified_s, now_s) if is_abandoned else now_s)
+                    if is_abandoned:
+                        self._broken_off[path] = self.book(tap), file.key
 
     def _owe(self, book: Book, file: File, last_s: float) -> None:
         """Note a capture that can't be sent as it is, and that may have packets up to that time."""
