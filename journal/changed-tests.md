@@ -532,7 +532,7 @@ That reader made the changes in the first table's last column, and nobody else h
 | Change | Verdict |
 | --- | --- |
 | `copied.py`, `judge_copies` and the simulation's judge let overlapping files both count, and also a copy with shorter frames, or one that is sent at the same time as its source | They follow [the contract](counting-records.md). Each cell must equal the acknowledged records, and a refusal must have the proof that it claims, which is stricter than three quarters in common |
-| The simulation's judge passes over a file that crosses midnight once one of its days has been deleted | It matches the product, but hides a case that the manual lacked: the file's source is then no merge, and the other day counts their common packets twice. Seed 46 of `sets` has it. [The manual](../docs/captures.md#overlapping-files) now lists it |
+| `test_a_followed_file_that_goes_back_to_repeat_another…` lets the appends within the other file's first second count | The old test was wrong under the contract: an append with one record of its own counts whole, and one in that second doesn't cross. The workload is the same. It demands exact records, and now also the refusal, which the old one only allowed |
 | The plant `sound-fork-refused` makes any record pass for any other, and may be caught as a false copy or a false merge | It is a cruder bug than a lower threshold, but no threshold is left. Both complaints are false refusals |
 | `lifetimes.py` uploads its part by the library | The same refusal is demanded, but `send`'s handling of a copy is no longer tried under faults |
 | `test_lost_overlaps.py` and `test_racing_uploads.py` have other files, as do four tests of `test_room_unused.py` and one of `test_quotas.py` | The old files are no longer refused, or need no reading. Each new one reaches the same step, with exact counts |

@@ -64,6 +64,21 @@ On the files of a real tcpdump and dumpcap, `build` gave the model's totals in a
 - **`build` judging each file as soon as it was counted.** A file that needed a reading was overtaken by a smaller one, so 4 of 680 seeded builds kept another file of a pair than the model did. It now judges them from the largest down. A fifth departure, at seed 200319, is the fuzzer's: it gives two files one name, and so overwrites one.
 - **No refusal for likeness at all.** A capture that had gone before it was migrated from format 1 has no identity, so its pcapng form would have counted again. Files of its time still need `--separate` (`plan/old_digests.py`).
 
+## What operators' mistakes then showed
+
+Each of these counted packets twice, and was found with `build`, `editcap`, `mergecap` and `tcpdump -r`. In each, the guard had looked at only a part of a file.
+
+| Steps | Counted, of 2,000 | Cause | Now |
+| --- | --- | --- | --- |
+| A filter that first drops packet 300, and then its source. Or one thread's file, and then its merge with a later thread | 3,698 for the filter | The shared beginning was no part of the upload, so it lacked some of the other's records | The whole upload is searched. A file that it merely goes on from is passed over |
+| A slice over midnight, `delete` of one day, and then the source | The slice twice in the other day | A file with a missing day was passed over | What is left is read, and its marks stand for the rest |
+| The source, `delete` of one day, the slice, and the source again | 2,600 | The slice had new records, and the source was no copy | The slice is refused if it is a copy outside the days that the source has lost |
+| A slice of a file's stray run, as of a quiet link's night, in either order | The slice twice, and **no note** | Strays crossed nothing | A file's time can cross a run of the other's strays. Two runs of strays still can't, since all of a recorder's files may have the same fillers |
+| The source of an expired file that had been sent twice as it grew | The file twice | Both receipts had one mark, which was then sought twice | Marks are a set |
+
+For the third row, reading the source's own bytes in the deleted day would be exact, but a followed file's appends go with their day. So a real overlap whose records before midnight are all the other's is refused too, until the day is filled again.
+Letting an append's time reach to its parent's latest second was tried too, for a followed file that goes back to another's first second. It caught only an append that began exactly at the step back, so it wasn't kept.
+
 ## Stored holes
 
 Receipts of formats 5 and 6 keep their holes, and a longer copy inherits them. A restore used to work them out afresh by reading. It now applies the recorded runs alone (`control/restore/kept_holes.py`), and offers each day by itself.
@@ -104,5 +119,6 @@ Each asserted the old rule, and was replaced by one that holds the same workload
 | The plants `copy-counted-again` and `sound-fork-refused` | No lookup, and a lower threshold | No lookup, and any record passes for any other. That makes false copies and false merges, and either complaint will do |
 | `test_racing_uploads.py`, `test_lost_overlaps.py` | A fork was refused. A salvage lacked a sound file's packets | A slice is. A salvage has them all |
 | `test_copy_histories.py`, `test_followed_copies.py`, `test_rewritten_copies.py` | A frame counted once in all of `editcap`'s forms | It counts once for each form at most, and none is lost |
+| `test_a_deleted_days_packets_prove_no_copy...`, and the exemption for deleted days in `tests/simulation/judge.py` | A slice over midnight counted whole after one of its source's days was deleted, and so twice in the other | It is refused, a slice within the deleted day still counts, and the judge exempts nothing |
 
 The tests of the matching went with it, as did the scripts of P624, P731, P732, T428, H504 and H701.

@@ -241,18 +241,100 @@ def test_a_file_is_no_copy_or_merge_for_what_it_has_on_one_side_of_midnight(orde
 
 
 @pytest.mark.parametrize("deleted", DAYS)
-def test_a_deleted_days_packets_prove_no_copy_and_their_file_fills_it_again(deleted):
+@pytest.mark.parametrize("size", [12_000, 700, 1000], ids=["whole", "followed", "followed up to midnight"])
+def test_a_slice_is_refused_until_its_source_has_filled_a_deleted_day_again(deleted, size):
+    async def scenario(days):
+        await follow(days, AT_MIDNIGHT, size)
+        await days.forget(deleted)
+        with pytest.raises(Refused, match=f"is a copy outside {deleted}") as refusal:
+            await days.send(part := wire.pcap(AT_MIDNIGHT[5000:7000]))
+        assert type(refusal.value) is Refused  # It may have the only record of some packets.
+        await days.send(wire.pcap(AT_MIDNIGHT))
+        with pytest.raises(Copy):
+            await days.send(part)
+        await require_all(days, AT_MIDNIGHT)
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("deleted", DAYS)
+def test_a_deleted_days_packets_prove_no_copy(deleted):
     async def scenario(days):
         await days.send(wire.pcap(AT_MIDNIGHT))
         await days.forget(deleted)
-        await days.send(wire.pcap(part := AT_MIDNIGHT[5000:7000]))
-        assert days.ack.new_packets == len(part)
-        for day in DAYS:
-            await days.forget(day)
-        await days.send(wire.pcap(AT_MIDNIGHT))
+        await days.send(wire.pcap(AT_MIDNIGHT[5000:5900] if deleted == DAYS[0] else AT_MIDNIGHT[6100:7000]))
+        assert days.ack.new_packets == 900
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("deleted", DAYS)
+@pytest.mark.parametrize("size", [2000, 300, 500], ids=["whole", "followed", "followed up to midnight"])
+def test_a_source_is_a_merge_until_every_day_of_its_slice_is_deleted(deleted, size):
+    async def scenario(days):
+        await follow(days, AT_MIDNIGHT[5000:7000], size)
         await days.forget(deleted)
+        with pytest.raises(Refused, match="every packet of"):
+            await days.send(wire.pcap(AT_MIDNIGHT))
+        await days.forget(*{*DAYS} - {deleted})
         await days.send(wire.pcap(AT_MIDNIGHT))
         await require_all(days, AT_MIDNIGHT)
+
+    with_days(scenario)
+
+
+BEGINNING_ALIKE = {
+    "a filter": lambda: [link()[:500] + link()[500::2], link()],
+    "a merge with a later thread": lambda: [link(), merged(link(), link(seed=1)[500:])],
+}
+
+
+@either_rule
+@pytest.mark.parametrize("name", BEGINNING_ALIKE)
+@pytest.mark.parametrize("size", [12_000, 2000], ids=["whole", "followed"])
+def test_a_merge_is_refused_though_it_begins_as_its_part_does(name, size, rule):
+    async def scenario(days):
+        await (follow(days, part, size) if size < len(part) else days.send(wire.pcap(part), rule=rule))
+        with pytest.raises(Refused, match=IS_MERGE):
+            await days.send(wire.pcap(whole))
+        await require_all(days, part)
+
+    part, whole = BEGINNING_ALIKE[name]()
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("size", [6000, 2000], ids=["whole", "followed"])
+def test_a_file_that_has_grown_is_no_merge_of_its_beginning_though_they_cross(size):
+    async def scenario(days):
+        await follow(days, packets[:6000], size)
+        await days.send(wire.pcap(packets))
+        await require_all(days, packets)
+
+    packets = [*link()[:6000], *link(seed=1)[3000:]]
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("late_us", [5 * HOUR_US, 24 * HOUR_US, -NOON_US], ids=["hours", "a day", "unset"])
+def test_a_slice_of_a_files_strays_counts_once(order, late_us):
+    async def scenario(days):
+        await days.send(wire.pcap(files[0]))
+        with pytest.raises(Refused, match=IS_COPY if order == 1 else IS_MERGE):
+            await days.send(wire.pcap(files[1]))
+        await require_all(days, files[0])
+
+    strays = later(link(seed=1)[:900], late_us)
+    files = [[*link(), *strays], strays[200:700]][::order]
+    with_days(scenario)
+
+
+def test_the_marks_of_an_expired_file_show_a_merge_though_it_was_sent_twice_as_it_grew():
+    async def scenario(days):
+        for end in 5000, 8000:
+            await days.send(wire.pcap(link()[2000:end]))
+        days.index.put(replace(day := days.index.day(DAYS[0]), expired=day.receipts))
+        with pytest.raises(Refused, match=IS_MERGE):
+            await days.send(wire.pcap(link()))
 
     with_days(scenario)
 

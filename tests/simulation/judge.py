@@ -126,12 +126,11 @@ class Judge:
             self._check_named()
 
     def _check_parts(self, name, first_new):
-        """No new receipt is a copy of a kept file, or a merge. A deletion may have left half of a file."""
+        """No new receipt is a copy of a kept file, or a merge."""
         receipts = [(at, one) for at, one in enumerate(self.receipts(name)) if one.name in self._files]
         for (_, old), (at, new) in combinations(receipts, 2):
             ours, theirs = self._files[new.name], self._files[old.name]
-            days = {*ours.days, *theirs.days}
-            if at < first_new or any(self.day(day).deleted for day in days if len(days) > 1):
+            if at < first_new:
                 continue
             is_compared = new.tap == old.tap or min(len(ours.packets), len(theirs.packets)) >= SHARED_START
             is_repeat = theirs.is_part_of(ours) or (ours.is_part_of(theirs) and old.name not in self.unkept)

@@ -20,6 +20,9 @@ class Portion(Struct, frozen=True):
 class CopyTest(Struct, frozen=True):
     """Asks whether some counted captures, the `holders`, have all of the upload's records between them."""
 
+    ranges: Ranges  # The records that it would add,
+    hours: tuple[HourCount, ...]  # and their hours,
+    lost_days: tuple[str, ...]  # but for these days, which a file that it crosses has lost.
     holders: tuple[Portion, ...]
     crossing: frozenset[str]  # The uploads of the files that it crosses.
     scout: Mark | None  # One of its records, which is sought first,
@@ -27,7 +30,7 @@ class CopyTest(Struct, frozen=True):
 
 
 class MergeTest(Struct, frozen=True):
-    """Asks whether the upload has all the records of one counted file."""
+    """Asks whether the whole upload has all the records of one counted file."""
 
     name: str  # The file's first upload.
     portions: tuple[Portion, ...]  # A followed file has several.
@@ -39,8 +42,6 @@ class MergeTest(Struct, frozen=True):
 class Suspicion(Struct, frozen=True):
     """The readings that an upload needs before it is counted."""
 
-    ranges: Ranges  # The records that it would add,
-    hours: tuple[HourCount, ...]  # and their hours.
     copy: CopyTest | None
     merges: tuple[MergeTest, ...]
     is_excused: bool  # If it is a copy, nothing need wait for it.

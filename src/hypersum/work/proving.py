@@ -15,10 +15,11 @@ from hypersum.capture import holes
 from hypersum.capture.census import HourCount
 from hypersum.capture.holes import Holes
 from hypersum.capture.prints import MOST_PRINTS, Prints
-from hypersum.capture.sample import US, Mark, Query, packed_marks, read_marks
+from hypersum.capture.sample import US, Mark, Query, Ranges, packed_marks, read_marks
 from hypersum.errors import CopiedAppend, Copy, NotFound, Refused
 from hypersum.plan.offers import REPLACE, SEPARATE
 from hypersum.plan.receipt import Segment
+from hypersum.plan.strays import number_of
 from hypersum.plan.suspicion import CopyTest, Findings, MergeTest, Portion, Suspicion
 from hypersum.work.pieces import Pieces
 from hypersum.work.site import all_of
@@ -33,14 +34,14 @@ async def examine(
 
     A caller that can try again later `insists` on reading each capture, and is refused if one has gone.
     """
-    reader, copy = _Reader(pieces, Portion(segment, suspicion.ranges)), suspicion.copy
+    reader, copy = _Reader(pieces, segment), suspicion.copy
     try:
         if copy and copy.scout and not await reader.is_scout_counted(copy.scout, copy):
             known = replace(known, absent=known.absent | {(copy.scout.number, one) for one in copy.unread})
         elif copy:
-            sharing = await reader.holders_of_all([reader.own], suspicion.hours, copy.holders)
+            sharing = await reader.holders_of_all([Portion(segment, copy.ranges)], copy.hours, copy.holders)
             if source := next((one for one in sharing if one.upload in copy.crossing), None):
-                raise _copy_refusal(segment, source, is_excused=suspicion.is_excused)
+                raise _copy_refusal(segment, source, copy.lost_days, is_excused=suspicion.is_excused)
             known = replace(known, compared=frozenset(one.segment.upload for one in copy.holders))
         for test in await reader.with_marks_in_upload(suspicion.merges):
             if not test.is_kept or await reader.holders_of_all(test.portions, test.hours, [reader.own]):
@@ -60,10 +61,17 @@ def _merge_refusal(part: Segment) -> Refused:
     )
 
 
-def _copy_refusal(segment: Segment, source: Segment, *, is_excused: bool) -> Refused:
-    proof = f"all its packets have been counted, some or all as {source.origin} (receipt {source.id})"
+def _copy_refusal(
+    segment: Segment, source: Segment, lost_days: Sequence[str], *, is_excused: bool
+) -> Refused:
+    where = " there" if lost_days else ""
+    proof = f"all its packets{where} have been counted, some or all as {source.origin} (receipt {source.id})"
     if segment.parent:
         return CopiedAppend(f"this append is a copy: {proof}. Send it again with what follows it")
+    if lost_days:  # Nothing else has its packets there now, so it can't be left out.
+        lost = ", ".join(lost_days)
+        remedy = f"First send again the files that were deleted with {lost}"
+        return Refused(f"it is a copy outside {lost}: {proof}. {remedy}. {REPLACE}. {SEPARATE}")
     return (Copy if is_excused else Refused)(f"it is a copy: {proof}, so it can be left out. {SEPARATE}")
 
 
@@ -74,8 +82,9 @@ class _Gone(Exception):
 class _Reader:
     """Asks the pieces of an upload, its `own`, and of counted captures."""
 
-    def __init__(self, pieces: Pieces, own: Portion) -> None:
-        self._pieces, self.own, self.gone = pieces, own, set[str]()
+    def __init__(self, pieces: Pieces, upload: Segment) -> None:
+        whole: Ranges = {number_of(day): ((upload.first, upload.end),) for day in upload.days}
+        self._pieces, self.own, self.gone = pieces, Portion(upload, whole), set[str]()
 
     async def _ask(self, jobs: Sequence[tuple[Portion, int]], query: Query) -> list[bytes]:
         errors = list[Exception]()
@@ -86,7 +95,7 @@ class _Reader:
                     portion.segment, index, replace(query, ranges=portion.ranges)
                 )
             except (NotFound, Refused) as error:  # This release may refuse a file that format 1 took.
-                if portion is self.own:
+                if portion.segment is self.own.segment:
                     raise
                 self.gone.add(portion.segment.upload)
                 errors.append(error)

@@ -13,7 +13,7 @@ def shared(one, other):
 
 
 def times(records):
-    """Return them without strays."""
+    """Return them without strays, and then those of each stray run."""
     hours = Counter(at // HOUR_US for at, _ in records)
     runs = [
         [hour for _, hour in own] for _, own in groupby(enumerate(sorted(hours)), lambda at: at[1] - at[0])
@@ -21,12 +21,14 @@ def times(records):
     sizes = [sum(hours[hour] for hour in run) for run in runs]
     large = (run for run, size in zip(runs, sizes, strict=True) if 10 * size > max(sizes) and run[0] >= 24)
     real = set(chain(*large)) or hours
-    return [at for at, _ in records if at // HOUR_US in real]
+    parts = real, *(run for run in runs if run[0] not in real)
+    return [[at for at, _ in records if at // HOUR_US in part] for part in parts]
 
 
 def cross(one, other):
     ours, theirs = times(one), times(other)
-    return min(max(ours) - min(theirs), max(theirs) - min(ours)) > US
+    pairs = *((ours[0], its) for its in theirs), *((own, theirs[0]) for own in ours)
+    return any(min(max(own) - min(its), max(its) - min(own)) > US for own, its in pairs)
 
 
 class Contract:
@@ -37,23 +39,23 @@ class Contract:
 
     @property
     def records(self):
-        return Counter(record for _, part in self.parts for record in part)
+        return Counter(record for _, part, _ in self.parts for record in part)
 
     def judge(self, tap, records):
         """Return "copy", "merge", or how many records it adds."""
         own = records[max((shared(records, other) for other in self.files), default=0) :]
         compared = [
-            part
-            for its_tap, part in self.parts
+            (part, file)
+            for its_tap, part, file in self.parts
             if its_tap == tap
             or (min(len(own), len(part)) >= SHARED_START and not {tap, its_tap} <= {*self.listed})
         ]
         new = Counter(own)
-        sharing = [part for part in compared if new.keys() & part and cross(own, part)]
-        if sharing and new <= Counter(chain(*compared)):
+        sharing = [(part, file) for part, file in compared if new.keys() & part and cross(own, part)]
+        if sharing and new <= Counter(chain(*(part for part, _ in compared))):
             return "copy"
-        if any(Counter(part) <= new for part in sharing):
+        if any(Counter(part) <= Counter(records) and file != records[: len(file)] for part, file in sharing):
             return "merge"
         self.files.append(records)
-        self.parts += [(tap, own)] * bool(own)
+        self.parts += [(tap, own, records)] * bool(own)
         return len(own)
