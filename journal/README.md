@@ -60,6 +60,7 @@ The testers, reviewers and developers that it names were language models.
 | [figures-of-0.6.0](figures-of-0.6.0.md) | The benchmarks as 0.6.0 gave them: tiles, formats, live taps, drilling, skew, placement and 1,000 faults |
 | [cost-of-0.6.0](cost-of-0.6.0.md) | Two comparisons with 0.5.0, from before the last fixes |
 | [finding-copies](finding-copies.md) | Records named their first holders, and the roster named each leaver's successors, so repairs changed no record. [placement-groups](placement-groups.md) has replaced it |
+| [format-7](format-7.md) | The design of one table of links, services, taps and hours, beside the unchanged links, and the plan to build it. A generated day takes 60 bytes a cell, and 50 without quiet minutes, where it took 66 |
 | [found-by-reading](found-by-reading.md) | Reading the rewritten data path found eleven faults that its tests had missed, five of them in migrating days that had already lost something |
 | [generator](generator.md) | A generated day's truth is a linear checksum and a few planted hosts, so 60 billion packets can be checked from a small report from each machine |
 | [graphblas-and-d4m](graphblas-and-d4m.md) | We take ideas from GraphBLAS and D4M, test against the first and export to both, but run on neither |
