@@ -549,3 +549,13 @@ That reader made the changes in the first table's last column, and nobody else h
 | `test_etcd_program.py` tries a step down in place of one to 3.7 | `test_etcd_steps.py` has both, and every other pair |
 | `Tap.twins` races a part with its source, and `sets` has a file and a part | Harder. The seeds are the same numbers, but draw other histories |
 | The simulation no longer fixes `PYTHONHASHSEED`, and its trace sorts the watermark | A new test demands one trace under two hash seeds. Sorted bytes could hide only a difference in the watermark's own order |
+
+### Changed tests: full disks that depended on one schedule
+
+Sorted sets and other sizes of receipts moved the seeded schedules, and four tests failed. The system did right in each. No second reader has checked these changes yet.
+
+| Test | Cause | Change | Seeds |
+| --- | --- | --- | --- |
+| [C162](bugs/C162.md)'s expected failure, and `test_captures_stay_while_no_disk_has_room_for_one_blob…` | They always lost node 3, which need not hold the day's largest blob, its receipts of 7.6 kB. If it doesn't, the repair fits and captures rightly go. That was so with two seeds of three | They lose a holder of that blob, which may be a control node. They assert that it exceeds the free room of the one other disk, and never arrives there. The other assertions stand, and C162 remains | 0 to 7 |
+| `test_a_quota_that_is_too_low_on_most_nodes…` | A move was under way, so the captures had four copies. Once the quota was meant, the surplus went and made the room. No capture had to go | The first half is the same. In the second, an upload must now be taken. The demand that captures go within 60 s is in the new `test_a_low_quota_that_is_then_meant…`, which holds the slots still and asserts that no piece has a surplus copy | 0 to 4 (the case of seven nodes is unchanged) |
+| `test_uploads_get_the_room_that_they_would_have_had…` | It counted the file that waited for the first expiry, if one did. So two runs that had stored the same bytes of captures at that moment could differ by one, either way: 12 and 12, 15 and 16, 11 and 12, 11 and 10 | It counts the files that had been taken when the first capture went. The comparison and the floors stand. The count is never above the old one, so the floors are as strict or stricter, also in `test_uploads_get_the_room_of_added_copies…`, which shares it | 0 to 3, with equal counts in both runs: 10, 11, 12 and 15 |

@@ -14,6 +14,7 @@ from hypersum.control.audit.room_estimates import would_make_room
 from hypersum.control.rounds.runner import Runner
 from hypersum.control.state import events
 from hypersum.control.state.fullness import can_upload
+from hypersum.control.upkeep.balancer import Balancer
 from hypersum.control.upkeep.early_expiry import RoomMaker
 from hypersum.errors import HypersumError, Refused, Unavailable
 from hypersum.node.repair import Repairer
@@ -24,7 +25,7 @@ from hypersum.protocol.config import Settings
 from hypersum.protocol.placement import Layout
 from hypersum.store.blob_names import SCRATCH
 from tests.faults.captures import FILE_HEADER, record
-from tests.placement.disks import kept_captures, until
+from tests.placement.disks import kept_captures, until, until_exact
 from tests.placement.site import STRIPED, capture, day_after, run
 from tests.support.placement.room import (
     DAY,
@@ -486,21 +487,40 @@ def test_a_disk_that_has_lost_its_room_costs_no_capture_until_it_is_drained(tmp_
     run(scenario, tmp_path)
 
 
+async def fill_a_low_quota(site, machines, sound, quota):
+    """Give it to all but the first `sound` machines, fill those, and see that no capture goes."""
+    await restart_with_quota(site, machines[sound:], quota)
+    await asyncio.sleep(60)
+    if sound == 3:
+        await fill_evenly(site, machines[:sound])
+    for machine in machines[sound:]:
+        if (lacking := int(0.88 * quota) - machine.used_bytes()) > 0:
+            await hold_leaves(site, machine, lacking)
+    await asyncio.sleep(40)
+    assert not await expired(site) and "has been lowered" in (await site.health())["full-disk"]
+
+
 @pytest.mark.parametrize(("nodes", "sound"), [(7, 3), (5, 1), (3, 1)])
 def test_a_quota_that_is_too_low_on_most_nodes_costs_no_capture(tmp_path, nodes, sound):
     async def scenario(site):
         machines = await stocked(site, "a" * nodes, range(-4, 0), [600] * 6)
-        quota = 100_000 if sound == 3 else 1_200_000
-        await restart_with_quota(site, machines[sound:], quota)
-        await asyncio.sleep(60)
-        if sound == 3:
-            await fill_evenly(site, machines[:sound])
-        for machine in machines[sound:]:
-            if (lacking := int(0.88 * quota) - machine.used_bytes()) > 0:
-                await hold_leaves(site, machine, lacking)
-        await asyncio.sleep(40)
-        assert not await expired(site) and "has been lowered" in (await site.health())["full-disk"]
+        await fill_a_low_quota(site, machines, sound, quota := 100_000 if sound == 3 else 1_200_000)
         if sound == 1:
+            await restart_with_quota(site, machines, quota, meant=True)
+            await asyncio.sleep(60)
+            await site.send(capture(day_after(0), 0))  # The surplus copies of a move may have made the room.
+
+    run(scenario, tmp_path, disk_bytes=2_000_000)
+
+
+@pytest.mark.parametrize("nodes", [5, 3])
+def test_a_low_quota_that_is_then_meant_lets_captures_go_if_no_copy_is_surplus(tmp_path, nodes):
+    async def scenario(site):
+        machines = await stocked(site, "a" * nodes, range(-4, 0), [600] * 6)
+        with patch.object(Balancer, "_mend"), patch.object(Balancer, "_even_out"):  # No slot moves.
+            await until_exact(site, counts=None)
+            await fill_a_low_quota(site, machines, 1, quota := 1_200_000)
+            await until_exact(site, counts=None)
             await restart_with_quota(site, machines, quota, meant=True)
             await asyncio.sleep(60)
             assert await expired(site)

@@ -86,8 +86,8 @@ def test_full_disks_that_all_misread_a_capture_for_a_while_keep_it(tmp_path):
     run(scenario, tmp_path, scrub_bytes_per_s=1)
 
 
-async def crowded_without_a_node(site, old_days, new_days, packets):
-    """Fill the disks, and drain one that is off. The old days have only their matrices."""
+async def crowded(site, old_days, new_days, packets):
+    """Return four machines with full disks. The old days have only their matrices."""
     machines = await stocked(site, "aaaa", old := range(-new_days - old_days, -new_days), [20])
     for day in map(day_after, old):
         await site.ask(api.Delete(day, captures_only=True))
@@ -96,14 +96,30 @@ async def crowded_without_a_node(site, old_days, new_days, packets):
     await fill_evenly(site, machines)
     fill_to(0.84, machines)
     await asyncio.sleep(5)
-    site.stop(machines[-1])
-    await site.ask(api.Drain(machines[-1].id))
+    return machines
+
+
+async def lose(site, machine):
+    site.stop(machine)
+    await site.ask(api.Drain(machine.id))
     await asyncio.sleep(120)
+
+
+async def crowded_without_a_copy(site):
+    """Lose a holder of the only published day's largest blob, for which the one other disk has no room."""
+    machines = await crowded(site, 0, 1, 30)
+    stored = [item for m in machines for item in m.blobs().items() if item[0].startswith(day_after(-1))]
+    size, blob = max((path.stat().st_size, name) for name, path in stored)
+    *_, lost = (machine for machine in machines if blob in machine.blobs())
+    [heir] = (machine for machine in machines if blob not in machine.blobs())
+    assert size > heir.capacity - heir.used_bytes()
+    await lose(site, lost)
+    assert blob not in heir.blobs()
 
 
 def test_the_repairs_of_old_matrices_leave_room_for_the_one_whose_captures_go_next(tmp_path):
     async def scenario(site):
-        await crowded_without_a_node(site, 12, 1, 2000)
+        await lose(site, (await crowded(site, 12, 1, 2000))[-1])
         assert not await site.health()
         await site.send(capture(day_after(0), 0))
         await until_safe(site)
@@ -118,7 +134,7 @@ class StillFull(Exception):
 @pytest.mark.xfail(strict=True, raises=StillFull, reason="C162: one matrix's repair can exceed the reserve")
 def test_room_is_made_though_the_only_published_matrix_has_no_room_for_its_copies(tmp_path):
     async def scenario(site):
-        await crowded_without_a_node(site, 0, 1, 30)
+        await crowded_without_a_copy(site)
         if message := (await site.health()).get("full-disk"):
             assert f"the matrix of {day_after(-1)} lacks copies" in message
             raise StillFull
@@ -128,7 +144,7 @@ def test_room_is_made_though_the_only_published_matrix_has_no_room_for_its_copie
 
 def test_captures_stay_while_no_disk_has_room_for_one_blob_of_their_matrix(tmp_path):
     async def scenario(site):
-        await crowded_without_a_node(site, 0, 1, 30)  # That blob is over a fifth of a disk.
+        await crowded_without_a_copy(site)
         assert f"the matrix of {day_after(-1)} lacks copies" in (await site.health())["full-disk"]
         assert not await expired(site)
         for machine in site.running:

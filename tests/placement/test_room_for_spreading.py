@@ -82,20 +82,24 @@ def test_a_stripes_added_copies_are_all_given_back_before_a_capture_goes_early(t
 
 
 def files_until_a_capture_goes(folder, shape, capacity=None):
-    files = 0
+    """Return how many had been taken when the first went. One that waited for that room doesn't count."""
+    expire, taken = Janitor._expire, []
 
     async def scenario(site):
-        nonlocal files
-        await upgraded(site, shape, 0.62, capacity)
-        await asyncio.sleep(60)
-        while not await expired(site):
-            await site.fill([-1], sizes=[300])
-            await asyncio.sleep(25)
-            files += 1
+        def noting(janitor, day):
+            taken.append(site.sent[day_after(-1)] // 300)
+            expire(janitor, day)
+
+        with patch.object(Janitor, "_expire", noting):
+            await upgraded(site, shape, 0.62, capacity)
+            await asyncio.sleep(60)
+            while not await expired(site):
+                await site.fill([-1], sizes=[300])
+                await asyncio.sleep(25)
 
     folder.mkdir()
     run(scenario, folder, keep_captures_s=1e8)
-    return files
+    return taken[0]
 
 
 @pytest.mark.slow
