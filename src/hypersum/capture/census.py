@@ -1,5 +1,6 @@
 """What one pass over a capture or a piece finds: its identity, its counts by hour, and its leaves."""
 
+from collections.abc import Iterable
 from enum import IntEnum
 
 from msgspec import Struct
@@ -10,6 +11,7 @@ WINDOW_PACKETS = 100_000
 LEAF_WINDOWS = 64
 SHARED_START = 100  # Captures that share fewer packets than this merely start alike.
 MAX_FRAME_BYTES = 16_384  # Ethernet hardware takes no longer frame. The native walk knows this number.
+MOST_STATEMENTS = 64  # Of one upload.
 IDENTITY_VERSION = 2  # Version 1 was a digest of the file's bytes: see `old_digest`.
 COUNTING_RULE = 3  # Rises whenever the same bytes would give other packets, keys or hours.
 # Receipts rest on which packets a capture has. So one that this rule or an earlier one took is always read
@@ -70,6 +72,14 @@ class Statement(Struct, frozen=True, array_like=True, gc=False):
     packets: int
     start_s: int | None
     end_s: int
+
+
+def largest(statements: Iterable[Statement]) -> tuple[Statement, ...]:
+    """Return the largest of each writer's start and interface, and the earliest of equal ones."""
+    kept = dict[tuple[int, int], Statement]()
+    for one in sorted(statements, key=lambda one: (-one.packets, one.end_s, one.start, one.interface)):
+        kept.setdefault((one.start, one.interface), one)
+    return tuple(kept.values())[:MOST_STATEMENTS]
 
 
 class PieceCensus(Struct, frozen=True, gc=False):

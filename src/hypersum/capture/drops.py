@@ -6,14 +6,12 @@ are the native walk's, and are in `HourCount.dropped`.
 """
 
 import struct
-from collections.abc import Iterable
 
 from hypersum.capture.census import Statement
 from hypersum.capture.framing import INTERFACE, Framing
 from hypersum.capture.sample import US
 from hypersum.periods import DAY_S
 
-MOST_STATEMENTS = 64  # Of one upload.
 MOST_DROPS = 2**48  # More packets than any capture can have. All ones stand for an unknown number.
 _END_OF_TIME_S = 253_402_300_800
 _START_TIME, _INTERFACE_DROPS, _SYSTEM_DROPS = 2, 5, 7  # Codes of options.
@@ -58,11 +56,3 @@ def _options(block: bytes, order: str) -> dict[int, bytes]:
             found[head[0]] = block[at + 4 : at + 12]
         at += 4 + (head[1] + 3) // 4 * 4
     return found
-
-
-def largest(statements: Iterable[Statement]) -> tuple[Statement, ...]:
-    """Return the largest of each writer's start and interface, and the earliest of equal ones."""
-    kept = dict[tuple[int, int], Statement]()
-    for one in sorted(statements, key=lambda one: (-one.packets, one.end_s, one.start, one.interface)):
-        kept.setdefault((one.start, one.interface), one)
-    return tuple(kept.values())[:MOST_STATEMENTS]

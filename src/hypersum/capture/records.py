@@ -14,10 +14,10 @@ import numpy as np
 import numpy.typing as npt
 from msgspec import Struct
 
-from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE, Statement
+from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE, Statement, largest
 from hypersum.capture.compression import Chunk, codec_of
 from hypersum.capture.doubts import NONSENSE, Damage, Doubt, Verdict, check_left_over
-from hypersum.capture.drops import largest, read_statement
+from hypersum.capture.drops import read_statement
 from hypersum.capture.formats import (
     MAX_SNIFF_BYTES,
     MIN_SNIFF_BYTES,

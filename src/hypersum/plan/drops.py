@@ -13,8 +13,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from hypersum.capture.census import PieceCensus, Statement
-from hypersum.capture.drops import largest
+from hypersum.capture.census import PieceCensus, Statement, largest
 from hypersum.capture.sample import NEVER_US, US
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan import records

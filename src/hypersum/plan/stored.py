@@ -11,8 +11,7 @@ from typing import Annotated
 from msgspec import DecodeError, Meta, Raw, Struct, msgpack
 from msgspec.structs import replace
 
-from hypersum.capture.census import HourCount, Kind, PieceCensus
-from hypersum.capture.drops import largest
+from hypersum.capture.census import HourCount, Kind, PieceCensus, largest
 from hypersum.capture.holes import Holes
 from hypersum.capture.sample import Sample, joined
 from hypersum.errors import Corrupt, HypersumError
