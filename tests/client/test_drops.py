@@ -1,7 +1,10 @@
 """A cluster's readers are told of the drops that a followed file states, also in its very last bytes."""
 
+import re
+
 import pytest
 
+from hypersum.console.filling import filling
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
 from tests.support.analysis.commands import run
@@ -28,6 +31,9 @@ def test_closing_statistics_arrive_without_a_further_packet(tap, packets):  # no
     sent = len(tap.link.sent)
     tap.wait(120, steps=20)
     assert (told(tap, tap.day), len(tap.link.sent)) == ({"east": (1000, 0)}, sent)
+    assert re.search(r"\nincluded +1 ", run(tap.store, f"status {tap.day}").output)  # It is still one file.
+    page = filling(tap.link, tap.day)
+    assert (page["totals"]["included"]["files"], len(page["files"])) == (1, 1)
     tap.link.upload("east", "whole.pcapng", writer.data)
     before = tap.link.call(api.GetDay(tap.day))
     tap.link.upload("east", "again.pcapng", writer.data)

@@ -167,12 +167,12 @@ def _print_waits(day: "DayStatus") -> None:
 
 
 def _print_progress(report: "Progress", windows: bool) -> None:
-    from hypersum.client.progress import runs_text
+    from hypersum.client.progress import by_file, first_of_files, runs_text
 
     print(
         f"{report.day}: " + (f"published as version {report.version}" if report.version else "not published")
     )
-    files = [receipt for receipt in report.receipts if not receipt.append]
+    files = first_of_files(by_file(report.receipts))
     included = sum(receipt.included for receipt in files)
     print_table(
         ["", "files", "windows", "packets"],

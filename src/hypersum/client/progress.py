@@ -32,7 +32,7 @@ class ReceiptWindows(Struct, frozen=True):
     skipped_packets: int
     other_days: tuple[str, ...]
     packet_range: tuple[int, int]  # Half-open. It adds those of these packets that fall in the day.
-    append: bool  # It continues an earlier receipt of its file.
+    append: bool  # It continues an earlier receipt of its file, if only with statistics.
     holes: Runs = ()  # Ranges of `packet_range` that it leaves out, since another file of its tap has them.
 
 
@@ -92,6 +92,29 @@ def runs_text(runs: Runs) -> str:
     return ",".join(f"{start}-{end - 1}" if end - start > 1 else str(start) for start, end in runs)
 
 
+def _continues(receipt: ReceiptWindows) -> bool:
+    """Whether it is an append, or the rest of a file that was sent again when it had grown."""
+    return receipt.append or receipt.skipped_packets > 0
+
+
+def by_file(receipts: list[ReceiptWindows]) -> list[list[ReceiptWindows]]:
+    """Return each file's receipts, with the file that grew last at the end. A name can be used again."""
+    files: list[list[ReceiptWindows]] = []
+    latest: dict[tuple[str, str], list[ReceiptWindows]] = {}
+    for receipt in receipts:
+        if (name := (receipt.tap, receipt.file)) not in latest or not _continues(receipt):
+            latest[name] = []
+            files.append(latest[name])
+        latest[name].append(receipt)
+    return sorted(files, key=lambda parts: parts[-1].number)
+
+
+def first_of_files(files: list[list[ReceiptWindows]]) -> list[ReceiptWindows]:
+    """Return one receipt for each distinct file. An append may be its file's first in the day."""
+    firsts = (first for first, *_ in files if first.packet_range[1])
+    return [first for first in firsts if first.append or not _continues(first)]
+
+
 def _cutoffs(source: Source, day: str) -> tuple[int, int, int, int, tuple[int, ...]]:
     """Return the life, the version, how many receipts are published and included, and those left out."""
     if isinstance(source, Cluster):  # The catalog knows, even while the manifest's holders are down.
@@ -123,6 +146,6 @@ def _describe(
         skipped_packets=receipt.first,
         other_days=receipt.other_days,
         packet_range=(receipt.first, receipt.segment.end),
-        append=bool(receipt.segment.parent),
+        append=bool(receipt.segment.parent) or not receipt.segment.end,
         holes=within(receipt.segment.holes, receipt.first, receipt.segment.end),
     )

@@ -8,7 +8,7 @@ from hypersum.analysis.view import View
 from hypersum.capture.holes import joined
 from hypersum.client.cluster import Cluster
 from hypersum.client.health import check
-from hypersum.client.progress import ReceiptWindows, progress, runs_text
+from hypersum.client.progress import by_file, first_of_files, progress, runs_text
 from hypersum.console.days import has_begun
 from hypersum.errors import NotFound
 from hypersum.periods import HOURS
@@ -65,11 +65,9 @@ def filling(source: Source, day: str) -> object:
     state = next((each for each in status.days if each.day == day), None) if status else None
     signed, unsigned = _sign_offs(state, published)
     included = snapshot.taps if snapshot else {}
-    files = _by_file(receipts)
-    for first, *_ in files:
-        # An append may be its file's first in this day.
-        is_new = first.append or not _continues(first)
-        totals["included" if is_included(first.number) else "pending"]["files"] += is_new
+    files = by_file(receipts)
+    for first in first_of_files(files):
+        totals["included" if is_included(first.number) else "pending"]["files"] += 1
     views = [View(source, Selection((day,)), {day: published})] if published else []
     if snapshot and not snapshot.version:
         views.append(View(source, Selection((day,), so_far=True), {day: snapshot}))
@@ -105,23 +103,6 @@ def filling(source: Source, day: str) -> object:
         "nodes": _nodes(status) if status else None,
         "health": check(lambda: source) if isinstance(source, Cluster) else [],
     }
-
-
-def _continues(receipt: ReceiptWindows) -> bool:
-    """Whether it is an append, or the rest of a file that was sent again when it had grown."""
-    return receipt.append or receipt.skipped_packets > 0
-
-
-def _by_file(receipts: list[ReceiptWindows]) -> list[list[ReceiptWindows]]:
-    """Return each file's receipts, with the file that grew last at the end. A name can be used again."""
-    files: list[list[ReceiptWindows]] = []
-    latest: dict[tuple[str, str], list[ReceiptWindows]] = {}
-    for receipt in receipts:
-        if (name := (receipt.tap, receipt.file)) not in latest or not _continues(receipt):
-            latest[name] = []
-            files.append(latest[name])
-        latest[name].append(receipt)
-    return sorted(files, key=lambda parts: parts[-1].number)
 
 
 def _sign_offs(state: api.DayStatus | None, published: Manifest | None) -> tuple[set[str], set[str]]:
