@@ -559,3 +559,20 @@ Sorted sets and other sizes of receipts moved the seeded schedules, and four tes
 | [C162](bugs/C162.md)'s expected failure, and `test_captures_stay_while_no_disk_has_room_for_one_blob…` | They always lost node 3, which need not hold the day's largest blob, its receipts of 7.6 kB. If it doesn't, the repair fits and captures rightly go. That was so with two seeds of three | They lose a holder of that blob, which may be a control node. They assert that it exceeds the free room of the one other disk, and never arrives there. The other assertions stand, and C162 remains | 0 to 7 |
 | `test_a_quota_that_is_too_low_on_most_nodes…` | A move was under way, so the captures had four copies. Once the quota was meant, the surplus went and made the room. No capture had to go | The first half is the same. In the second, an upload must now be taken. The demand that captures go within 60 s is in the new `test_a_low_quota_that_is_then_meant…`, which holds the slots still and asserts that no piece has a surplus copy | 0 to 4 (the case of seven nodes is unchanged) |
 | `test_uploads_get_the_room_that_they_would_have_had…` | It counted the file that waited for the first expiry, if one did. So two runs that had stored the same bytes of captures at that moment could differ by one, either way: 12 and 12, 15 and 16, 11 and 12, 11 and 10 | It counts the files that had been taken when the first capture went. The comparison and the floors stand. The count is never above the old one, so the floors are as strict or stricter, also in `test_uploads_get_the_room_of_added_copies…`, which shares it | 0 to 3, with equal counts in both runs: 10, 11, 12 and 15 |
+
+### A second reading of the first table, and of three later changes
+
+By a reader who wrote none of them.
+
+| Change | Verdict |
+| --- | --- |
+| `Wire.command` | Stricter, and right. Its list lacks `host`, whose status 3 would fail a run and hide nothing |
+| `judge_copies` | Stricter, and right: the old excuse is still needed, and a listing can now void it. A race that no listing saw is still excused |
+| `restores.py` | Stricter, and right: every pair of every day's receipts is checked after a restore |
+| `test_room_unused.py` | Stricter: the one day that expires is named |
+| `test_quotas.py` | Right: the file is `capture(DAY, 26)`, and all of it is new |
+| `test_evidence.py` | As strict. Its wrapper passes on the new keyword arguments |
+| `kept/test_threads.py` | The expected windows are the same. The tap now declares its four writers and signs off, as the manual asks, so windows over undeclared writers are no longer tried here |
+| `bench/day/analysts.py` | The same values are compared. It drops every caveat of the first row, and not only the overlap's |
+
+`simulation/disks.py` now gives [a dated word](empty-disks.md#the-word-is-dated), later than every disk. No fault, seed or assertion changed.

@@ -34,6 +34,19 @@ An empty control node's etcd member still joins. It can't know that it is refuse
 
 We considered asking for the word whenever any other disk takes a known one's place. A catalog that has gone backwards would then refuse the very disk that could expose it, and damaged labels and swapped disks would each need an exception.
 
+## The word is dated
+
+A word that was given before mounting stayed under the mount, where no node could remove it. Whenever the new disk was unmounted later, the node joined on the bare folder.
+
+| Option | Verdict |
+| --- | --- |
+| The word names the disk that it replaces | The command would need a coordinator, or the operator an id |
+| The catalog remembers spent words | The hidden word was never shown to it |
+| The word lapses after a while | A threshold, and the loss stays possible until then |
+| **The word has its time, and the catalog has the time at which each disk began to serve** | Chosen. A word replaces only a disk that is older than itself |
+
+A disk's time is that of its own word, or if it had none when its node started, that start. Both come after mounting, and so after any word under the mount. Taking the start in every case would hold up the replacement of a disk whose node once started with its clock ahead.
+
 ## What failed
 
 - The first version kept a node listed as waiting until it joined again. A mounted disk often just answers its heartbeat, and never joins.
@@ -41,6 +54,8 @@ We considered asking for the word whenever any other disk takes a known one's pl
 
 ## What remains
 
+- A hidden word still holds for the disk that it was about, if that was not lost after all. A hidden word also holds if it was given after the new disk's own, while the node was stopped. It passes a restore's check, since a lost catalog has no disks' times, and it passes if the clock was set back beyond it before the new disk served.
+- If a disk got its time from a clock that was far ahead, its replacement waits until that time, or needs a new id and address.
 - A node with both a new id and a new address passes for an added one.
 - An older copy of the data under the mount point passes for an old disk.
 - While 0.4.0's catalog is still being migrated, a node that the new catalog doesn't list yet isn't checked.

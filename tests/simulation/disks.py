@@ -19,10 +19,10 @@ class _Word:
 
     is_given = True
 
-    def stat(self, follow_symlinks):
+    def read_bytes(self):
         if not self.is_given:
             raise FileNotFoundError
-        return self
+        return b"1e12"  # Later than every disk, by any node's clock.
 
     def unlink(self, missing_ok):
         self.is_given = False

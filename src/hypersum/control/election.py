@@ -234,9 +234,11 @@ class Election:
 
     async def _is_displacing(self) -> bool:
         """Whether it has an empty folder in a known disk's place. As coordinator, it would admit itself."""
-        if not (follower := self._storage.follower).memory.is_empty:
+        follower = self._storage.follower
+        if (word_s := follower.memory.word_s) is None:
             return False
-        if displaced := displaced_by(follower.me, under(await self._catalog.read(MEMBERS), MEMBERS, Member)):
+        known = under(await self._catalog.read(MEMBERS), MEMBERS, Member)
+        if displaced := displaced_by(follower.me, known, word_s):
             follower.warn_of_empty_folder(displaced)
         return bool(displaced)
 

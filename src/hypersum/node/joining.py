@@ -37,11 +37,15 @@ class Crowd:
         return Refusal(reason, crowd=len(self._asked_s))
 
 
-def displaced_by(member: Member, known: Iterable[Member]) -> str:
-    """Return the id of a known node that has another disk under this one's id or at its address, if any."""
+def displaced_by(member: Member, known: Iterable[Member], word_s: float) -> str:
+    """Return the id of a known node that has another disk under this one's id or at its address, if any.
+
+    The operator's word, given at `word_s`, gives up only the disks that had begun to serve by then.
+    """
     for old in known:
         is_here = old.id == member.id or (old.address == member.address and not old.drained)
-        if is_here and old.disk and incarnation_of(old.disk) != incarnation_of(member.disk):
+        is_other = old.disk and incarnation_of(old.disk) != incarnation_of(member.disk)
+        if is_here and is_other and old.disk_since_s >= word_s:
             return old.id
     return ""
 
