@@ -576,3 +576,13 @@ By a reader who wrote none of them.
 | `bench/day/analysts.py` | The same values are compared. It drops every caveat of the first row, and not only the overlap's |
 
 `simulation/disks.py` now gives [a dated word](empty-disks.md#the-word-is-dated), later than every disk. No fault, seed or assertion changed.
+
+### Scripts of the bugs of 0.5.0 and 0.7.0
+
+Only 36 were run: P1 to P8 and P10 to P19, P301 to P308, J301, C301 to C306 and O301. All but these were right. The others have not been run on 0.10.0.
+
+| Script | On 0.9.0 | Now | Why |
+| --- | --- | --- | --- |
+| P6 | Right: refused | An `editcap` copy counts twice | [The contract](counting-records.md) counts a copy with other times or rewritten headers. Of 20,000 binary times, `editcap` moves 13 by a microsecond. The first is record 1,186, and the beginning before it counts once, which gives 38,815. In big-endian NFLOG it rewrites every header |
+| J301 | Right | 500 packets count twice, and the reader is told | The same contract: a restart's overlap is two writers' records |
+| C305 | Right when it was released | Its set-up fails | It removes three disks and restores without [declaring them new](empty-disks.md), which is now refused |
