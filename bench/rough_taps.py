@@ -91,6 +91,14 @@ def with_strays(records, rng):
     return records
 
 
+def own_end(file):
+    """Return the longest beginning after which the file still has a record that the next one lacks.
+
+    After a longer one, all that the whole file adds could be a copy, which the rule turns away.
+    """
+    return max(1, len(file) - max(OVERLAPS) - 1)
+
+
 def save(path, header, records):
     compress = {".zst": zstandard.compress, ".gz": gzip.compress}[path.suffix]
     path.parent.mkdir(parents=True, exist_ok=True)
@@ -110,7 +118,7 @@ def write_tap(stream, kind, folder, files, seed):
     for number, file in enumerate(written):
         save(folder / "written" / tap / f"{number:04}.pcap.zst", header, file)
         if rng.random() < 0.15:
-            end = rng.choice([len(file), rng.randrange(len(file) // 2, len(file))])
+            end = rng.choice([len(file), min(rng.randrange(len(file) // 2, len(file)), own_end(file))])
             save(folder / "again" / tap / f"again-{number:04}.pcap.gz", header, file[:end])
     one, *_, other = rng.sample(written, 3)
     save(folder / "copies" / tap / "slice.pcap.zst", header, one[len(one) // 4 : len(one) // 2])
