@@ -101,7 +101,7 @@ Two histories that each took one of two overlapping files have recorded no run, 
 | Ended | H504 | See above |
 | Ended for new files | H701 | A new receipt has no hole that rests on another file |
 | **Only redefined** | J302, T428, J301, H505, P731, P732, H604, H601, H702, P527, J305, and the double counts in P528 and P522 | The frames still count twice. They are now two records by the rule. Most are told. J302, T428 and P731 can't be, and H604, J305 and a few packets at midnight aren't |
-| Newly twice | A restart's overlap, overlapping slices, a snapped or redated copy, a slice of an expired file | 0.9.0 counted these once or refused them |
+| Newly twice | A restart's overlap, overlapping slices, a snapped or redated copy, an `editcap` copy that rounds binary times (P6), a slice of an expired file | 0.9.0 counted these once or refused them |
 | Newly refused | A source after its slice. The end of a followed file, if another interface of its tap has just those records with equal stamps | The files are what a merge and a copy are |
 | Unchanged | J450 | A real copy or merge must still be read |
 

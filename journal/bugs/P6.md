@@ -1,6 +1,6 @@
 # P6: a capture and its `editcap` copy counted twice
 
-Status: fixed.
+Status: redefined in 0.10.0. A copy with other times or rewritten headers has other records, so it counts again by [the rule](../counting-records.md), and readers are told of the overlap. What follows is about earlier releases.
 
 - **Found by** an independent tester of captures and their compression.
 - **How it showed:** 38,815 and 40,000 packets for 20,000.
