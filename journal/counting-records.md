@@ -105,6 +105,18 @@ Two histories that each took one of two overlapping files have recorded no run, 
 | Newly refused | A source after its slice. The end of a followed file, if another interface of its tap has just those records with equal stamps | The files are what a merge and a copy are |
 | Unchanged | J450 | A real copy or merge must still be read |
 
+## A rough day on 200 nodes
+
+`bench.rough_day` sends 40 taps' files to 200 local nodes at once, and kills the coordinator and three other nodes three times. The taps have mirrors, threads, restarted writers and stray times. Six are followed by watchers, files go again under other names, and each tap ends with a slice and a merge. The machine's 32 cores were busy with other work, so its times say little.
+
+| Run | Packets | Hourly cells | Wrong cells |
+| --- | --- | --- | --- |
+| The defaults, at 5f27dd93. Most files were in before the second kill | 25,389,799 | 4,349,313 | 0 |
+| `--seed 1 --files 120 --packets 30000000`, on the same code | 37,585,333 | 6,191,329 | 30 |
+| The same, with the guard's later fixes and the mended bench | 37,585,333 | 6,191,329 | 0 |
+
+The second run's truth was wrong. An early copy had all but the last 37 records of a file, and those lay in the next writer's overlap. So all that the whole file would add was counted already, and it was turned away as a copy, with that message. The bench had counted the 37 twice. It now sends no beginning that long, with the same random draws.
+
 ## Changed tests
 
 Each asserted the old rule, and was replaced by one that holds the same workload to the new.
