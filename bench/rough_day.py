@@ -12,6 +12,7 @@ It exits non-zero if one differs or a sender fails. DIR must be new, and is remo
 
 import argparse
 import csv
+import json
 import os
 import random
 import shutil
@@ -52,18 +53,28 @@ def say(text):
 
 
 def generate(options):
-    """Write all taps' files, and return each tap's kind and the day's cells."""
+    """Write all taps' files, and return each tap's kind, the day's cells and the copied ends."""
     words = f"--packets {options.packets} --file-packets {options.packets} --taps {options.taps}"
     words += f" --day {DAY} --seed {options.seed} --compression none"
     subprocess.run([*HYPERSUM, "generate", options.dir / "streams", *words.split()], check=True)
-    streams, truth = sorted(options.dir.glob("streams/*/*.pcap")), Counter()
+    streams, truth, copied_ends = sorted(options.dir.glob("streams/*/*.pcap")), Counter(), {}
     kinds = dict(zip((stream.parent.name for stream in streams), cycle(KINDS)))
     write = partial(write_tap, folder=options.dir, files=options.files, seed=options.seed)
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        for cells in pool.map(write, streams, kinds.values()):
+        for cells, ends in pool.map(write, streams, kinds.values()):
             truth.update(cells)
+            copied_ends |= ends
     say(f"{len(truth)} hourly cells have {truth.total()} packets")
-    return kinds, truth
+    return kinds, truth, copied_ends
+
+
+def turned_away(options, copied_ends):
+    """Return the cells of those copied ends whose files have got no acknowledgement."""
+    acks = map(json.loads, (options.dir / "sent.jsonl").read_text().splitlines())
+    taken = {(path.parent.name, path.name.partition(".")[0]) for path in (Path(ack["file"]) for ack in acks)}
+    files = sorted(copied_ends.keys() - taken)
+    say(f"{len(copied_ends)} files have a copied end, and these were turned away: {files}")
+    return sum((copied_ends[file] for file in files), Counter())
 
 
 def kill_some(cluster, pids, rng):
@@ -193,7 +204,7 @@ def main():
         parser.add_argument(f"--{name}", type=int, default=default)
     (options := parser.parse_args()).dir.mkdir()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Or the nodes would outlive the run.
-    kinds, truth = generate(options)
+    kinds, truth, copied_ends = generate(options)
     cluster = local.up(options.dir / "cluster", options.nodes, "etcd", control_nodes=5)
     try:
         say(f"{options.nodes} nodes are up")
@@ -205,6 +216,7 @@ def main():
                 stdout=subprocess.DEVNULL,
             )
         failed = send(cluster, options)
+        truth -= turned_away(options, copied_ends)
         send_copies(cluster, options)
         cells = read_back(cluster, options.dir)
     finally:

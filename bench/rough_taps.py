@@ -91,14 +91,6 @@ def with_strays(records, rng):
     return records
 
 
-def own_end(file):
-    """Return the longest beginning after which the file still has a record that the next one lacks.
-
-    After a longer one, all that the whole file adds could be a copy, which the rule turns away.
-    """
-    return max(1, len(file) - max(OVERLAPS) - 1)
-
-
 def save(path, header, records):
     compress = {".zst": zstandard.compress, ".gz": gzip.compress}[path.suffix]
     path.parent.mkdir(parents=True, exist_ok=True)
@@ -106,7 +98,10 @@ def save(path, header, records):
 
 
 def write_tap(stream, kind, folder, files, seed):
-    """Write a tap's files in place of its stream, and return the cells that must be counted.
+    """Write a tap's files in place of its stream. Return all their cells, and the *copied ends*.
+
+    A file has a copied end if its beginning goes again by itself, and the next file has all the rest. If it
+    comes after those two, the rule turns it away as a copy. Each such end's cells are given by tap and name.
 
     In `folder`, `written/TAP` has the writers' files. `again/TAP` has some of those under other names, or
     only their beginnings, which count once whichever comes first. `copies/TAP` has a slice and a merge,
@@ -115,13 +110,16 @@ def write_tap(stream, kind, folder, files, seed):
     tap, data = stream.parent.name, stream.read_bytes()
     rng, header = random.Random(f"{seed} {tap}"), data[:PCAP_HEADER_BYTES]
     written = [with_strays(file, rng) for file in kind(list(records_of(data)), files, rng)]
-    for number, file in enumerate(written):
+    copied_ends = {}
+    for number, (file, following) in enumerate(pairwise([*written, []])):
         save(folder / "written" / tap / f"{number:04}.pcap.zst", header, file)
         if rng.random() < 0.15:
-            end = rng.choice([len(file), min(rng.randrange(len(file) // 2, len(file)), own_end(file))])
+            end = rng.choice([len(file), rng.randrange(len(file) // 2, len(file))])
             save(folder / "again" / tap / f"again-{number:04}.pcap.gz", header, file[:end])
+            if file[end:] and not Counter(file[end:]) - Counter(following):
+                copied_ends[tap, f"{number:04}"] = count(file[end:])
     one, *_, other = rng.sample(written, 3)
     save(folder / "copies" / tap / "slice.pcap.zst", header, one[len(one) // 4 : len(one) // 2])
     save(folder / "copies" / tap / "merge.pcap.zst", header, sorted(one + other, key=time_of))
     stream.unlink()
-    return count(record for file in written for record in file)
+    return count(record for file in written for record in file), copied_ends

@@ -586,3 +586,12 @@ Only 36 were run: P1 to P8 and P10 to P19, P301 to P308, J301, C301 to C306 and 
 | P6 | Right: refused | An `editcap` copy counts twice | [The contract](counting-records.md) counts a copy with other times or rewritten headers. Of 20,000 binary times, `editcap` moves 13 by a microsecond. The first is record 1,186, and the beginning before it counts once, which gives 38,815. In big-endian NFLOG it rewrites every header |
 | J301 | Right | 500 packets count twice, and the reader is told | The same contract: a restart's overlap is two writers' records |
 | C305 | Right when it was released | Its set-up fails | It removes three disks and restores without [declaring them new](empty-disks.md), which is now refused |
+
+### The last readings
+
+| Change | Verdict of a second reader |
+| --- | --- |
+| The four room tests of c30fb435 | The old ones were wrong, and the new ones are as strict. Expiry after a meant quota is now demanded only with the balancer off |
+| `bench/day/analysts.py` dropped every caveat of a top list | Weaker. It now drops only the note on overlaps |
+| `tests/kept/test_threads.py` declared its writers | Weaker. The folder's test now runs with and without |
+| `bench/rough_taps.py` sent no beginning that left a file only a copy | Weaker, since it changed the workload. That is undone, and [the truth is mended](counting-records.md#a-rough-day-on-200-nodes) |

@@ -131,7 +131,9 @@ def _sizes(cells: list[dict[str, Any]]) -> list[int]:
 
 def _first_row(rows: list[dict[str, Any]]) -> list[Any]:
     """Each close sends further files of the last hour, so the day has a note on their overlap."""
-    return [value for field, value in rows[0].items() if field != "caveats"]
+    row = dict(rows[0])
+    others = [caveat for caveat in row.pop("caveats", ()) if caveat["kind"] != "overlap"]
+    return [*row.values(), *others]
 
 
 def packet_commands(machine: Machine) -> Commands:

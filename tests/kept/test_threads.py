@@ -36,10 +36,16 @@ def threads(tmp_path_factory):
     return files, read(whole, f"stats {DAY} --window 100,400 --degrees")
 
 
-def test_threads_in_a_folder(threads, tmp_path):
+@pytest.mark.parametrize(("writers", "notes"), [(1, ["overlap"]), (4, [])])
+def test_threads_in_a_folder(threads, tmp_path, writers, notes):
     files, expected = threads
-    store = built(tmp_path, files, writers=4)
-    assert len(expected) > 60 and read(store, f"stats {DAY} --window 100,400 --degrees") == expected
+    store = built(tmp_path, files, writers=writers)
+    rows = read(store, f"stats {DAY} --window 100,400 --degrees")
+    kinds = [caveat["kind"] for caveat in rows[0].get("caveats", ())]
+    assert [kind for kind in kinds if kind == "overlap"] == notes
+    if notes:
+        rows[0]["caveats"] = [caveat for caveat in rows[0]["caveats"] if caveat["kind"] != "overlap"]
+    assert len(expected) > 60 and rows == expected
     found = hypersum.open(store).day(DAY).windows([100, 400])
     assert [window.stats.n_links for window in found] == [row["n_links"] for row in expected]
 
