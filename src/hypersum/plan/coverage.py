@@ -211,7 +211,7 @@ class Coverage:
         remarks = self.remarks.adding(day, receipts := [one for one in receipts if one is not VOID])
         grown, last_parts = dict(self.grown), dict(self.last_parts)
         changed: dict[str, ChainMap[bytes, tuple[Track, ...]]] = {}  # Each one's first map has the changes.
-        for receipt in (receipt for receipt in receipts if receipt.segment.end):
+        for receipt in (receipt for receipt in receipts if receipt.hours or receipt.segment.end):
             if (tap := receipt.tap) not in changed:
                 changed[tap] = ChainMap({}, dict(self.tracks.get(tap, {})))
             name = _name_of(receipt, grown, own := changed[tap])
