@@ -34,19 +34,6 @@ An empty control node's etcd member still joins. It can't know that it is refuse
 
 We considered asking for the word whenever any other disk takes a known one's place. A catalog that has gone backwards would then refuse the very disk that could expose it, and damaged labels and swapped disks would each need an exception.
 
-## The word is dated
-
-A word that was given before mounting stayed under the mount, where no node could remove it. Whenever the new disk was unmounted later, the node joined on the bare folder.
-
-| Option | Verdict |
-| --- | --- |
-| The word names the disk that it replaces | The command would need a coordinator, or the operator an id |
-| The catalog remembers spent words | The hidden word was never shown to it |
-| The word lapses after a while | A threshold, and the loss stays possible until then |
-| **The word has its time, and the catalog has the time at which each disk began to serve** | Chosen. A word replaces only a disk that is older than itself |
-
-A disk's time is that of its own word, or if it had none when its node started, that start. Both come after mounting, and so after any word under the mount. Taking the start in every case would hold up the replacement of a disk whose node once started with its clock ahead.
-
 ## What failed
 
 - The first version kept a node listed as waiting until it joined again. A mounted disk often just answers its heartbeat, and never joins.
@@ -54,8 +41,6 @@ A disk's time is that of its own word, or if it had none when its node started, 
 
 ## What remains
 
-- A hidden word still holds for the disk that it was about, if that was not lost after all. A hidden word also holds if it was given after the new disk's own, while the node was stopped. It passes a restore's check, since a lost catalog has no disks' times, and it passes if the clock was set back beyond it before the new disk served.
-- If a disk got its time from a clock that was far ahead, its replacement waits until that time, or needs a new id and address.
 - A node with both a new id and a new address passes for an added one.
 - An older copy of the data under the mount point passes for an old disk.
 - While 0.4.0's catalog is still being migrated, a node that the new catalog doesn't list yet isn't checked.
@@ -84,3 +69,8 @@ We drew schedules of that in the simulation, with 4 to 7 nodes and uploads under
 A node is now exempt only once a drain has really emptied it. The test is `test_health_is_not_ok_until_a_replaced_nodes_copies_are_back`.
 Of 54 schedules after the fix, 53 were right. In the other, `health` said ok for half a second while the last batch of the journal was being copied. **That remains:** it warns only of missing copies that belong to a day, and shows the journal's as data that is moving.
 A node that has just died is still called well until it is found down, which takes 2.5 s.
+
+## A dated word, which was undone
+
+A `new-disk` file that is written before mounting stays under the mount, and lets the node join on the bare folder when its disk is next unmounted. Commit 6c947ba3 dated the word, so that it replaced only an older disk.
+It failed four simulated cases, and was undone. Two, in `test_membership.py`, probably failed because every simulated word had one date. The cause of the two in `test_early_rounds.py` was not traced. It also rested on clocks, and left the hidden file valid in a restore. Naming the replaced disk in the word is untried.

@@ -9,9 +9,10 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | A miscount of a few cells, with a right total | A restore applies only part of an overlap that 0.9.0 recorded, and its two writers had those packets in different orders. This was reasoned, and not seen | [counting-records](counting-records.md#stored-holes) |
 | A loss | Under a file server that leaves no sign, `--remove-sent` removes a silent writer's file when a second writer begins. That needs a tap whose closed files have never been seen to grow, a second writer that begins within a second, a day's silence, or a nearly full spool | [J303](bugs/J303.md) |
 | A loss | Two clusters' watchers share a spool, and the one with `--remove-sent` is the first to start after the upgrade. Or their client files have one path, as in two containers, and the other is stopped | [tap-ledger](tap-ledger.md) |
-| A loss | A node whose disk is unmounted returns under both a new id and a new address, or has an older copy of its data under the mount point. A `new-disk` file that is hidden under the mount still holds in a restore, after the clock is set back, or if it is the later one | [empty-disks](empty-disks.md) |
+| A loss | A node whose disk is unmounted returns under both a new id and a new address, or has an older copy of its data under the mount point. Or `cluster new-disk` was once run there before mounting, and its file still lies under the mount | [empty-disks](empty-disks.md) |
 | A wrong answer | An archive serves a deleted day until the first run after its replacement. One of release 0.9.0 or earlier lists a tap that was retired after its last day | [archive-lives](archive-lives.md) |
 | A missing caveat | A tap's watchers are on several hosts, or have several state folders. An open file that was never seen to grow comes back shorter, or one is lost within 3 s of its watcher's death. One of a tap's watchers is stopped while it can't read its folder | [tap-ledger](tap-ledger.md#what-is-left) |
+| A double count | A file begins with a counted one, and goes on with a merge that has that one again. This was seen in the model of the rule | [changed-tests](changed-tests.md#the-last-readings) |
 | A missing note | A snapped or redated copy counts twice by the rule, but nobody is told if it is of stray hours, or of a file that release 0.8.0 or 0.9.0 had matched | [counting-records](counting-records.md) |
 | A missing caveat | A file of a few packets spans the time of a lost one, as a narrow filter of it does | [file-spans](file-spans.md) |
 | A missing caveat | In a `build` folder, a tap is in one day and not in the next | [stopped-taps](stopped-taps.md#what-is-left) |
@@ -58,5 +59,4 @@ These have no file of their own.
 - One answer can speak of both "2 of its 2 writers" and "its one writer", since gaps go by the files and overlaps by `--writers`.
 - `export --group FILE --out FILE` overwrites its own list. `hypersum.read` refuses a CSV with the group `NA`.
 - `cluster restore` and `delete` count receipts as captures, also those with no packets. `status --windows` doesn't say what such a receipt is.
-- A disk that was dated by a clock far ahead can't be replaced under its id until then.
 - `tap units` doesn't check that the client file is for that tap.

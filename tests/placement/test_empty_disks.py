@@ -79,33 +79,6 @@ def test_the_word_lets_a_waiting_node_in_and_approves_no_later_loss(tmp_path, ch
     run(scenario, tmp_path)
 
 
-@pytest.mark.parametrize("index", [3, 0], ids=["worker", "control"])
-def test_a_word_that_was_given_before_mounting_replaces_no_later_disk(tmp_path, index):
-    async def scenario(site):
-        machines = await site.found("aaaa")
-        await site.fill([-1])
-        site.stop(machine := machines[index])
-        shutil.rmtree(machine.folder)
-        await asyncio.sleep(1)
-        declare_new(machine.folder)
-        await reboot(site, machine, mounted=True)  # The word now lies under the new disk.
-        declare_new(machine.folder)
-        await asyncio.sleep(15)
-        await until_exact(site, counts=None)
-        site.stop(*(others := [other for other in machines[:3] if other is not machine]))
-        await reboot(site, machine, mounted=False)
-        for other in others:
-            site.boot(other)
-        await asyncio.sleep(30)
-        assert (machine.folder / NEW_DISK_FILE).exists() and not has_served(machine.folder)
-        assert await waiting(site) == (machine.id,)
-        declare_new(machine.folder)
-        await asyncio.sleep(15)
-        assert has_served(machine.folder)
-
-    run(scenario, tmp_path)
-
-
 def test_a_drained_node_waits_too(tmp_path):
     async def scenario(site):
         *_, machine = await site.found("aaaa")

@@ -19,10 +19,10 @@ class _Word:
 
     is_given = True
 
-    def read_bytes(self):
+    def stat(self, follow_symlinks):
         if not self.is_given:
             raise FileNotFoundError
-        return b"1e12"  # Later than every disk, by any node's clock.
+        return self
 
     def unlink(self, missing_ok):
         self.is_given = False

@@ -234,11 +234,9 @@ class Election:
 
     async def _is_displacing(self) -> bool:
         """Whether it has an empty folder in a known disk's place. As coordinator, it would admit itself."""
-        follower = self._storage.follower
-        if (word_s := follower.memory.word_s) is None:
+        if not (follower := self._storage.follower).memory.is_empty:
             return False
-        known = under(await self._catalog.read(MEMBERS), MEMBERS, Member)
-        if displaced := displaced_by(follower.me, known, word_s):
+        if displaced := displaced_by(follower.me, under(await self._catalog.read(MEMBERS), MEMBERS, Member)):
             follower.warn_of_empty_folder(displaced)
         return bool(displaced)
 

@@ -27,7 +27,7 @@ from hypersum.deploy.local_processes import (
 from hypersum.deploy.setup import CLIENT_FILE, CONFIG_FILE
 from hypersum.errors import HypersumError
 from hypersum.etcd import process as etcd_process
-from hypersum.node.label import declare_new, declared_new_s, empty_remedies, has_served
+from hypersum.node.label import declare_new, empty_remedies, has_served, is_declared_new
 from hypersum.paths import exists, real_path
 from hypersum.protocol import api
 from hypersum.protocol.config import (
@@ -131,7 +131,7 @@ def _folder_of(directory: Path, index: int) -> Path:
 
 def _require_disk(folder: Path) -> None:
     """Refuse at once to start an earlier node on an empty folder, since it could only wait."""
-    if not (has_served(folder) or declared_new_s(folder)):
+    if not (has_served(folder) or is_declared_new(folder)):
         raise HypersumError(f"{folder} is empty, though its node had a disk: {empty_remedies(folder)}")
 
 

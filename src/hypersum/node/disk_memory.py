@@ -4,7 +4,6 @@ By that an old catalog is noticed, and a restore learns what it must bring back.
 """
 
 import asyncio
-import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -12,7 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from hypersum.errors import Unavailable
-from hypersum.node.label import NEW_DISK_FILE, Disk, copy_refusal, declared_new_s, read_label, write_label
+from hypersum.node.label import NEW_DISK_FILE, Disk, copy_refusal, is_declared_new, read_label, write_label
 from hypersum.node.signing import proof_in
 from hypersum.protocol.messages import Echo, Heartbeat
 from hypersum.protocol.view import Grant, Tokens, View, revocations_in
@@ -31,8 +30,6 @@ class DiskMemory:
         self.disk = read_label(folder, cluster)
         if self.disk.copy_of == node:
             raise copy_refusal(folder, node)
-        if not self.disk.witness.commit:
-            self.disk = replace(self.disk, since_s=declared_new_s(folder) or time.time())
         self.journal_blobs: Callable[[], Iterable[str]] = list  # Those on its disk.
         self.start_of: Callable[[str], bytes] = lambda _: b""  # Of one of those, as far as its proof.
         self.has_blobs: Callable[[], bool] = lambda: False
@@ -47,18 +44,9 @@ class DiskMemory:
         return self._noted.term_id if self._noted else ""
 
     @property
-    def has_served(self) -> bool:
-        return bool(self.disk.witness.commit or self.has_blobs())
-
-    @property
-    def word_s(self) -> float | None:
-        """When its folder was declared new, or 0. None if it has served, and so needs no such word."""
-        return None if self.has_served else declared_new_s(self.folder)
-
-    @property
     def is_empty(self) -> bool:
         """Whether its folder may be a bare mount point: it has neither served nor been declared new."""
-        return self.word_s == 0
+        return not (self.disk.witness.commit or self.has_blobs() or is_declared_new(self.folder))
 
     @property
     def revocations(self) -> set[Grant]:

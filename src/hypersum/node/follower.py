@@ -64,8 +64,7 @@ class Follower:
     ) -> None:
         self._config, self._report = config, report
         self.memory = DiskMemory(folder, config.name, me.id, lambda *both: self.signing.proves(*both))
-        disk = self.memory.disk
-        self.me, self.peers = replace(me, disk=disk.label(me.id), disk_since_s=disk.since_s), peers
+        self.me, self.peers = replace(me, disk=self.memory.disk.label(me.id)), peers
         peers.disk = self.me.disk
         self.is_hung: Callable[[], bool] = lambda: False  # Its disk.
         self.control_count, self.quorum = len(config.control), config.quorum
@@ -348,7 +347,7 @@ class Follower:
         """Ask one control node, or an unlisted coordinator that it names, until there is no more need."""
         drain, address = None, control
         while self._is_adrift():
-            call = Join(self.me, restarted=self._joined_s is None, drain=drain, word_s=self.memory.word_s)
+            call = Join(self.me, restarted=self._joined_s is None, drain=drain, empty=self.memory.is_empty)
             try:
                 refusal = await ask_in_turn(self.peers, address, call, self.cluster_size())
             except Unavailable as error:

@@ -37,15 +37,11 @@ class Crowd:
         return Refusal(reason, crowd=len(self._asked_s))
 
 
-def displaced_by(member: Member, known: Iterable[Member], word_s: float) -> str:
-    """Return the id of a known node that has another disk under this one's id or at its address, if any.
-
-    The operator's word, given at `word_s`, gives up only the disks that had begun to serve by then.
-    """
+def displaced_by(member: Member, known: Iterable[Member]) -> str:
+    """Return the id of a known node that has another disk under this one's id or at its address, if any."""
     for old in known:
         is_here = old.id == member.id or (old.address == member.address and not old.drained)
-        is_other = old.disk and incarnation_of(old.disk) != incarnation_of(member.disk)
-        if is_here and is_other and old.disk_since_s >= word_s:
+        if is_here and old.disk and incarnation_of(old.disk) != incarnation_of(member.disk):
             return old.id
     return ""
 

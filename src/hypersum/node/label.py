@@ -3,7 +3,6 @@
 import os
 import re
 import shlex
-import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -41,7 +40,6 @@ class Disk(Struct, frozen=True):
     ] = ()  # Those of halted catalogs that revoked a machine, which no journal has.
     copy_of: str = ""  # A node that was found running on another copy of this disk.
     proof: Proof | None = None  # Of `witness`, at an enrolled site.
-    since_s: float = 0  # When it was declared new, or else when the run began in which it first served.
     format: int = DISK_FORMAT
 
     @property
@@ -69,22 +67,18 @@ def has_served(folder: Path) -> bool:
     return bool(read_label(folder, None).witness.commit or Blobs(folder).folders())
 
 
-def declared_new_s(folder: Path) -> float:
-    """Return when the folder was declared new, or 0."""
-    try:
-        return msgspec.json.decode((folder / NEW_DISK_FILE).read_bytes(), type=float)
-    except (FileNotFoundError, msgspec.DecodeError):
-        return 0
+def is_declared_new(folder: Path) -> bool:
+    return exists(folder / NEW_DISK_FILE)
 
 
 def declare_new(folder: Path) -> None:
     """Give the operator's word that an empty folder is no bare mount point: see journal/empty-disks.md.
 
-    It goes once the folder has served. It is dated, so that one left under a mount replaces no later disk.
+    It lies on the very disk that it is about, and goes once that has served, so it approves no later loss.
     """
     durable.make_folder(folder)
-    with durable.writing(folder / NEW_DISK_FILE) as file:
-        file.write(msgspec.json.encode(time.time()))
+    with durable.writing(folder / NEW_DISK_FILE):
+        pass
 
 
 def empty_remedies(folder: Path | None = None) -> str:

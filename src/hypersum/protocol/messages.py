@@ -181,7 +181,7 @@ class Join(Call[Refusal | None], frozen=True):
     member: Member
     restarted: bool
     drain: int | None = None  # From a refusal, which shows that this call was made since the drain began.
-    word_s: float | None = None  # If its folder has never served: when that was declared new, or 0.
+    empty: bool = False  # As in `NodeReport`.
 
 
 class ReserveFrom(Call[str], frozen=True):

@@ -300,8 +300,7 @@ class Heartbeats:
             reason = f"the node at {before.address} has the id {member.id}: stop it, or give another --id"
             return Refusal(reason, rival=before)
         others = state.forerunners(member) if not before or before.endpoint != member.endpoint else ()
-        known = filter(None, (before, *others))
-        if call.word_s is not None and (displaced := displaced_by(member, known, call.word_s)):
+        if call.empty and (displaced := displaced_by(member, filter(None, (before, *others)))):
             self._empty_s[displaced] = monotonic()
             return Refusal(f"an empty folder can't replace the disk of node {displaced}", displaced=displaced)
         replaced = [old.id for old in others if not await self._answers(old.id)]

@@ -27,7 +27,6 @@ class Member(Struct, frozen=True):
     changed: int = 0  # The number of the cluster view that last changed it.
     machine: str = ""  # Nodes of one machine are lost together. The default is its address's host.
     enrolled_s: int = 0  # When its machine's own key was issued. With 0, it has the authority's key.
-    disk_since_s: float = 0  # When its disk began to serve. Only a later `cluster new-disk` replaces that.
 
     def __post_init__(self) -> None:
         if not self.machine:
