@@ -575,7 +575,6 @@ By a reader who wrote none of them.
 | `kept/test_threads.py` | The expected windows are the same. The tap now declares its four writers and signs off, as the manual asks, so windows over undeclared writers are no longer tried here |
 | `bench/day/analysts.py` | The same values are compared. It drops every caveat of the first row, and not only the overlap's |
 
-`simulation/disks.py` now gives [a dated word](empty-disks.md#the-word-is-dated), later than every disk. No fault, seed or assertion changed.
 
 ### Scripts of the bugs of 0.5.0 and 0.7.0
 
