@@ -271,15 +271,20 @@ class Guard:
             unread = {*map(number_of, lost.intersection(self._own.days) if is_kept else self._own.days)}
             marks = (mark for one in adding if unread for mark in read_marks(one.receipt.segment.marks))
             sought = {*scouts[:1], *(mark for mark in marks if mark.time_us // DAY_US in unread)}
-            if is_kept or sought:
+            # Marks in a shared beginning say nothing of the rest, which a power cut may have spoiled.
+            shared = self._shared_with(receipts)
+            if is_kept or any(mark.number >= shared for mark in sought):
                 portions = _portions(adding if is_kept else adding[:1])
                 yield MergeTest(name, portions, hours, packed_marks(sorted(sought)), is_kept=is_kept)
 
     def _goes_on_from(self, file: Sequence[Receipt]) -> bool:
         """Whether it is the same file: one of the two is the other's beginning."""
-        end = min(self._own.end, max(one.segment.end for one in file))
-        shared = {fact.other: fact.shared for fact in self._own.comparisons} | {self._own.key: end}
-        return any(shared.get(one.segment.key, 0) >= end for one in file)
+        return self._shared_with(file) >= min(self._own.end, max(one.segment.end for one in file))
+
+    def _shared_with(self, file: Sequence[Receipt]) -> int:
+        """Return how many records begin both the upload and this file."""
+        shared = {fact.other: fact.shared for fact in self._own.comparisons} | {self._own.key: self._own.end}
+        return max(shared.get(one.segment.key, 0) for one in file)
 
     def _covers(self, hours: Iterable[HourCount]) -> bool:
         """Whether it has as many records as these hours have, over all their seconds."""
