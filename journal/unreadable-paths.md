@@ -39,3 +39,5 @@ The tests drop root's right to override modes, so the kernel itself refuses them
 - etcd 3.7 is refused as unknown, so the test that expected advice on reaching it now expects a step down to be refused. `test_etcd_steps.py` has every pair.
 - The test that an old sender gets no steps went with the header. Longer gaps are tested by the caller's role.
 - The simulation's trace sorts the watermark's bytes: see [simulation](simulation.md). Sorting sets changed what each seed does, as any change of the source did before.
+
+A second reading found the first three as strict as before. The pipe's test still fails if an empty read is taken for the end. The advice on etcd's steps is still checked, for 3.6. The trace was weaker, since two watermarks with the same bytes in another order looked alike, so it now holds the floor and the sorted set.

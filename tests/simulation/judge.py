@@ -15,6 +15,7 @@ from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.plan.pages import read_tiles
+from hypersum.protocol.watermark import Watermark
 from hypersum.store import layout
 from tests.matrix.oracle import summed
 from tests.simulation.captures import SHARED_START, truth, wire_bytes
@@ -102,7 +103,10 @@ class Judge:
 
     def _committed(self, puts):
         # The watermark holds a set, whose order is in its bytes and means nothing.
-        traced = {key: sorted(value) if key == "state/watermark" else value for key, value in puts.items()}
+        traced = dict(puts)
+        if "state/watermark" in puts:
+            mark = records.decode(puts["state/watermark"], Watermark)
+            traced["state/watermark"] = mark.floor, sorted(mark.spared)
         self.trace.update(repr((now_s(), traced)).encode())
         changed = {name: self.day(name) for name in self.days if _has_key(puts, layout.resent_prefix(name))}
         shelves = {k.decode(): self._stored.get(k.decode()) for k, _ in self._stored.under(layout.SHELVES)}

@@ -108,6 +108,8 @@ class Life:
         self.model.expired = outcome.expired
         if outcome.outdated:  # The site has gone back to before a deletion, and the archive hasn't.
             assert self.went_back and self.has_deleted and not outcome.expired
+            lives = {f"{place}#{entry.life}" for entry in Archive(place).entries_of(DAY)}
+            assert any(cells_of(life, DAY) >= cells(self.model.files) for life in lives)
             return
         # After a roll-back, the archive may rightly have gone on from what the cluster knows.
         lives = [f"{place}#{entry.life}" for entry in Archive(place).newest(DAY)]
