@@ -30,11 +30,12 @@ They were weighed by reasoning, and against the histories in `tests/site/`. Only
 
 - The catalog notes the digest of each manifest that it tells a run of, or takes back (`control/calls/archive_records.py`). No two matrices share one, in any history or archive.
 - `delete` of a day that has lost nothing *discards* those. With `--give-up`, or after a loss, it discards none. That settles 1 and 2.
-- They count as *replaced* once the new day is published by `publish`, or signed off by its taps. A day that merely fell due replaces nothing, which settles 3.
-- Taking the day back undoes the deletion, unless the address names a life. Otherwise a day that was deleted for room and came back from a stale archive would push the home's later version aside. The first design had that fault.
+- They count as *replaced* once the new day is published by `publish`, or signed off by every listed tap, of which there must be one. A day that merely fell due replaces nothing, which settles 3. At first a rebuild counted too, and so did any sign-off where no tap was listed: 10 late packets then replaced 600, with no caveat.
+- Once a run has been told of the replacement, that stays so even if the replacement is deleted or given up. Otherwise a second archive went on serving the deleted day.
+- Taking the day back undoes the deletion, unless the address names a life. Otherwise a day that was deleted for room and came back from a stale archive would push the home's later version aside. The first design had that fault. Nor does naming a life reject its own later versions.
 - Before it copies anything of the day, a run writes a *verdict* on each life that ends with a replaced manifest. So a run that is cut short leaves a refusal, and never the deleted day.
 - `archive --choose` writes verdicts too. It needs no cluster, and is what every refusal names.
-- Of several lives that stand, readers get one only if it has every file of the others, and no deletion of it can lie in their past. At first that looked only at a life's own number. Then a new cluster that took a replacement back, as life 0, let the deleted day win again, so its origin counts too.
+- Of several lives that stand, readers get one only if it has every file of the others, and no deletion of it can lie in their past. At first that looked only at a life's own number. Then a new cluster that took a replacement back, as life 0, let the deleted day win again, so its origin counts too. So does the other life's: a deleted day that came back from a stale archive had the highest number, and won.
 
 A command that publishes a smaller version on purpose need only call `Versions.discard` before it does. `test_a_smaller_version_of_the_same_life_stands_if_it_names_what_it_replaces` shows the archive's half of that.
 
@@ -68,3 +69,10 @@ None of these changed a limit, a workload or a seed.
 | `test_a_life_that_was_deleted_does_not_hide_the_one_that_was_taken_back_instead` | It accepted the deleted life with the right one in a caveat. It now demands the right one |
 | `test_nor_does_an_expired_day_come_back_as_such_a_matrix[0.8.0]` | It was O705's expected failure, and passes |
 | `test_a_day_stays_the_same_day_through_any_order_of_its_life` | It accepted the right files in any life. Now a plain reader must get them, and may be refused only after a roll-back or an undone deletion. It has three more steps, so each seed draws another history: a correction, a word on a tap, and the removal of old ids. It verifies every life at the end, where it verified one. Its seed 10 found that a site which went back to before a deletion served the deleted day while its runs said nothing. They now say so, and the model accepts that only after a deletion and a roll-back |
+| `test_a_late_file_replaces_such_a_day_only_on_somebodys_word` | Changed later: its late tap is now listed. The unlisted case is a test of its own, which demands a refusal |
+
+### Second reading
+
+This covers all rows but the last. Each is as strict as before, but for the model of a day's life: where a run said that the cluster's version was set aside, it checked no cell. It now demands that some life has the cluster's files.
+
+Of commit 79ab5a0e's new tests, 46 cases ran against its parent's source, with empty stand-ins for the names that they import, and 38 failed. The 8 that passed guard what held already: 3 in which one life has every file, and 5 settings that don't move a bucket. Several in `test_aging_archives.py` and `test_objects.py` failed only for want of a new name or option, which proves little. The 12 cases of `test_the_place_names_the_server_that_gets_the_requests` were not run there, since the parent might not have kept to their loopback servers.

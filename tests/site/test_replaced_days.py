@@ -163,6 +163,7 @@ def test_a_late_file_replaces_such_a_day_only_on_somebodys_word(start_cluster, d
     site.send(day, 1, 2)
     site.archive(day, tmp_path)
     site.call(api.Delete(day))
+    site.call(api.SetTap("tap3", True))
     site.client.upload("tap3", "late", (late := Traffic(day, 10, 3)).pcap())
     wait_for(site.client.days, "the day falls due")
     assert site.archive(day, tmp_path).undecided and is_refused(tmp_path, day)
@@ -270,3 +271,54 @@ def test_earlier_releases_are_refused_just_the_days_that_have_verdicts(site, day
         assert manifest_format_for_earlier_releases(address, day) > 3
     assert manifest_format_for_earlier_releases(life, day) == 3
     assert manifest_format_for_earlier_releases(tmp_path, other) == 3
+
+
+@pytest.mark.parametrize("way", ["at once", "by way of another life", "into a new site"])
+def test_a_deleted_day_that_comes_back_from_a_stale_archive_does_not_win(site, new, day, tmp_path, way):
+    correct(site, day, home := tmp_path / "home", stale := tmp_path / "stale")
+    site.archive(day, home)
+    if way == "into a new site":
+        (site := new).take_back(day, home)
+        site.archive(day, home)
+    if way == "by way of another life":
+        site.call(api.Delete(day))
+        site.take_back(day, stale)
+        site.archive(day, stale)
+    site.call(api.Delete(day))  # To make room.
+    site.take_back(day, stale)
+    assert site.archive(day, home).undecided and is_refused(home, day)
+
+
+@pytest.mark.parametrize("gone", ["deleted for room", "expired and given up"])
+def test_a_second_archive_learns_of_a_replacement_that_has_left_the_cluster(site, day, tmp_path, gone):
+    _, right = correct(site, day, second := tmp_path / "second")
+    (site.archive if gone == "deleted for room" else site.expire)(day, home := tmp_path / "home")
+    site.call(api.Delete(day, give_up=gone != "deleted for room"))
+    assert site.archive(day, second).undecided and is_refused(second, day)
+    site.take_back(day, home)
+    site.archive(day, second)
+    assert cells_of(second, day) == right
+
+
+def test_to_name_a_life_in_a_stale_archive_rejects_none_of_its_later_files(site, day, tmp_path):
+    site.send(day, 1)
+    site.archive(day, stale := tmp_path / "stale")
+    site.send(day, 2)
+    site.archive(day, home := tmp_path / "home")
+    site.call(api.Delete(day))
+    site.take_back(day, first_life(stale, day))
+    for step in site.archive, site.expire, site.archive:
+        step(day, home)
+        assert is_refused(home, day)
+
+
+@pytest.mark.parametrize("step", ["an unlisted tap's sign-off", "a rebuild"])
+def test_no_routine_step_lets_a_late_file_replace_a_whole_day(start_cluster, day, tmp_path, step):
+    site = Site(lambda count, **settings: start_cluster(count, publish_after_s=0, **settings))
+    site.send(day, 1, 2)
+    site.archive(day, tmp_path)
+    site.call(api.Delete(day))
+    site.client.upload("tap1", "late", Traffic(day, 10, 3).pcap())
+    wait_for(site.client.days, "the day falls due")
+    site.client.rebuild(day) if step == "a rebuild" else site.call(api.SignOff("tap1", day))
+    assert site.archive(day, tmp_path).undecided and is_refused(tmp_path, day)

@@ -14,14 +14,17 @@ def set_aside_replaced(archive: Archive, day: api.HeldDay, entries: Collection[E
 
     That is done once for a matrix, so a later `choose` stands.
     """
-    if not (day.replaces and (own := entry_of(day))):
+    if not day.replaces:
         return []
-    found = []
+    found, own = [], entry_of(day)
+    origin = Entry.parse(day.version.taken_from) if day.version else own and archive.origin(own)
     for entry in {entry.life: entry for entry in entries}.values():
-        is_own = entry._replace(life=trunk_of(entry.life)).has_matrix_of(
+        is_own = own and entry._replace(life=trunk_of(entry.life)).has_matrix_of(
             own._replace(life=trunk_of(own.life))
         )
-        if not (is_own or Word.DELETED in archive.words_on(entry)):
+        # To take a life back is no word against its later versions, which that archive may have missed.
+        is_chosen = origin and origin.life == entry.life
+        if not (is_own or is_chosen or Word.DELETED in archive.words_on(entry)):
             with suppress(Corrupt, NotFound):  # It goes on standing, so its readers are refused.
                 found += [entry] * (archive.version(entry).snapshot.manifest.digest in day.replaces)
     for entry in found:

@@ -69,7 +69,8 @@ def copy_days(
         )
     held = {one.day: one for one in held_days(cluster)}
     entries = archive.all_entries()  # Only now, so that it has each day that another run has let go.
-    known = [day for day, one in held.items() if one.version or one.off_site] + list(entries) * check
+    known = [day for day, one in held.items() if one.version or one.off_site]
+    known += [day for day in entries if check or (day in held and held[day].replaces)]
     if not (asked := {day for day in known if first <= day <= last}):
         raise NoSuchDay(f"no published day matches {days}: see `hypersum days`")
     expiry = Expiry(cluster, archive, held.values(), here=expire_here, age_rule_days=age_rule_days)

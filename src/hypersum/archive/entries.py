@@ -67,16 +67,18 @@ def trunk_of(life: str) -> str:
     return life.partition(".")[0]
 
 
-def may_replace(new: Entry, origin: Entry | None, old: Entry) -> bool:
-    """Whether a deletion of `old` may lie in the past of `new`, which was taken back from `origin`.
+def may_replace(new: Entry, origin: Entry | None, old: Entry, old_origin: Entry | None) -> bool:
+    """Whether a deletion of `old`'s files may lie in the past of `new`. An origin is what one came back from.
 
-    A life's number is the commit that emptied the day before it, or 0.
+    A life's number is the commit that emptied the day before it, or 0. It orders a cluster's lives, but says
+    nothing of the age of files that have come back from some third life.
     """
     life, other = trunk_of(new.life), trunk_of(old.life)
     number, others = (int(one.partition("-")[2] or 0) for one in (life, other))
-    if cluster_of(life) == cluster_of(other):
+    source, old_source = (one and trunk_of(one.life) for one in (origin, old_origin))
+    if cluster_of(life) == cluster_of(other) and old_source in (None, life, source):
         return number > others
-    return number > 0 or bool(origin and trunk_of(origin.life) != other)
+    return number > 0 or source not in (None, other)
 
 
 class Word(StrEnum):

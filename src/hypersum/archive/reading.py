@@ -307,7 +307,7 @@ class Archive:
         with suppress(Corrupt, NotFound):
             own, theirs = (replace(self.version(one).snapshot, version=0) for one in (entry, other))
             return goes_on_from(own, self.part, theirs, self.part) and (
-                not may_replace(other, self.origin(other), entry)
+                not may_replace(other, self.origin(other), entry, self.origin(entry))
                 or goes_on_from(theirs, self.part, own, self.part)
             )
         return False

@@ -181,7 +181,7 @@ class Coordinator:
             api.GetDay: days.get_day,
             api.FindManifest: days.find_manifest,
             api.ListReceipts: days.list_receipts,
-            api.Publish: days.publish,
+            api.Publish: partial(archiving.publish, days.publish),
             api.Rebuild: days.rebuild,
             api.ListTaps: partial(self._in_steps, admin.list_taps),
             api.SetTap: admin.set_tap,

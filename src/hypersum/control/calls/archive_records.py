@@ -24,6 +24,8 @@ class _Versions(Struct, frozen=True, omit_defaults=True):
     given: tuple[bytes, ...] = ()  # Runs have been told of them, or the day has come back from them.
     since: int = 0  # The `Day.last_deletion` that those have followed.
     discarded: tuple[bytes, ...] = ()  # The operator has deleted them while they were whole.
+    is_vouched: bool = False  # Since that deletion, the operator has published the day or chosen its life.
+    replaced: tuple[bytes, ...] = ()  # They were discarded, and their replacement has left the cluster too.
 
 
 def _joined(*groups: Iterable[bytes]) -> tuple[bytes, ...]:
@@ -40,7 +42,9 @@ class Versions:
 
     def _of(self, day: Day) -> _Versions:
         own = self._days.get(day.day, _Versions())
-        return own if own.since == day.last_deletion else _Versions((), day.last_deletion, own.discarded)
+        if own.since == day.last_deletion:
+            return own
+        return replace(own, given=(), since=day.last_deletion, is_vouched=False)
 
     def _put(self, day: Day, new: _Versions) -> None:
         if new != self._of(day):
@@ -56,27 +60,36 @@ class Versions:
     def discard(self, day: Day) -> None:
         """Note the operator's word that none of the day's versions so far is to outlast a replacement."""
         own, kept = self._of(day), (one.manifest.digest for one in day.snapshots if one.version)
-        self._put(day, replace(own, discarded=_joined(own.discarded, day.mended, kept, own.given)))
+        discarded = _joined(own.discarded, day.mended, kept, own.given)
+        replaced = self.replaced_by(day) if own.given else own.replaced  # Else no archive has it.
+        self._put(day, replace(own, discarded=discarded, replaced=replaced))
+
+    def vouch(self, day: Day) -> None:
+        """Note the operator's word that the day as it is now is whole."""
+        if (own := self._of(day)).discarded:
+            self._put(day, replace(own, is_vouched=True))
 
     def take_back(self, day: Day, source: bytes, *, is_chosen: bool) -> None:
         """Taking a deleted day back undoes its deletion, unless the operator has chosen that life instead."""
         own = self._of(day)
-        discarded = tuple(one for one in own.discarded if one != source and (is_chosen or day.off_site))
-        self._put(day, replace(own, given=_joined(own.given, [source]), discarded=discarded))
+        discarded = tuple(one for one in own.discarded if one != source and is_chosen)
+        replaced = tuple(one for one in own.replaced if one != source)
+        self._put(day, _Versions(_joined(own.given, [source]), own.since, discarded, is_chosen, replaced))
 
     def replaced_by(self, day: Day) -> tuple[bytes, ...]:
-        """Return those that were discarded, once somebody has said that the day as it is now is whole.
+        """Return those that were discarded, once the operator or all the listed taps have called it whole.
 
         A late file that merely fell due is no replacement for a day that was deleted to make room.
         """
-        if not (discarded := self._of(day).discarded) or day.off_site:
-            return discarded
-        is_signed = day.signed_off and day.expected_taps(self._term.state.listed_taps) <= {*day.signed_off}
-        return discarded if day.publication and (is_signed or not day.unasked) else ()
+        own, listed = self._of(day), self._term.state.listed_taps
+        is_whole = own.discarded and (
+            own.is_vouched or (listed and day.expected_taps(listed) <= {*day.signed_off})
+        )
+        return _joined(own.replaced, own.discarded) if is_whole and day.publication else own.replaced
 
     def expire(self, day: Day) -> None:
         """An expired day forgets how it was published, so that is settled now."""
-        self._put(day, replace(self._of(day), discarded=self.replaced_by(day)))
+        self._put(day, replace(self._of(day), discarded=(), replaced=self.replaced_by(day)))
 
 
 class _Run(Struct, frozen=True, omit_defaults=True):

@@ -67,6 +67,14 @@ class Archiving:
             self._versions.discard(before)
         return deletion
 
+    async def publish(
+        self, carry_out: Callable[[api.Publish], Awaitable[api.Goal]], call: api.Publish
+    ) -> api.Goal:
+        """Have a day published, and note that it then stands for what was deleted of it."""
+        goal = await carry_out(call)
+        self._versions.vouch(self._index.day(call.day))
+        return goal
+
     async def take_taps(self, call: api.TakeTaps) -> list[api.Tap]:
         term = self._term
         marks = await term.commits.catalog.read(TAPS_SET)  # Of taps that an earlier release retired too.
