@@ -114,6 +114,7 @@ Two histories that each took one of two overlapping files have recorded no run, 
 | The defaults, at 5f27dd93. Most files were in before the second kill | 25,389,799 | 4,349,313 | 0 |
 | `--seed 1 --files 120 --packets 30000000`, on the same code | 37,585,333 | 6,191,329 | 30 |
 | The same with the guard's later fixes, and without such beginnings as are described below | 37,585,333 | 6,191,329 | 0 |
+| The second run's files on nine nodes, with the mended truth. The same file was turned away | 37,585,296 | 6,191,329 | 0 |
 
 The second run's truth was wrong. An early copy had all but the last 37 records of a file, and those lay in the next writer's overlap. So all that the whole file would add was counted already, and it was turned away as a copy, with that message. The bench had counted the 37 twice. The first mending sent no beginning that long, and a second reader objected, since that avoids the case. The workload is now the first again, and the truth leaves out such an end only if its file got no acknowledgement.
 

@@ -10,7 +10,7 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | A loss | Under a file server that leaves no sign, `--remove-sent` removes a silent writer's file when a second writer begins. That needs a tap whose closed files have never been seen to grow, a second writer that begins within a second, a day's silence, or a nearly full spool | [J303](bugs/J303.md) |
 | A loss | Two clusters' watchers share a spool, and the one with `--remove-sent` is the first to start after the upgrade. Or their client files have one path, as in two containers, and the other is stopped | [tap-ledger](tap-ledger.md) |
 | A loss | A node whose disk is unmounted returns under both a new id and a new address, or has an older copy of its data under the mount point. Or `cluster new-disk` was once run there before mounting, and its file still lies under the mount | [empty-disks](empty-disks.md) |
-| A wrong answer | An archive serves a deleted day until the first run after its replacement. One of release 0.9.0 or earlier lists a tap that was retired after its last day | [archive-lives](archive-lives.md) |
+| A wrong answer | An archive serves a deleted day until the first run after its replacement. It also does if the site is lost before that run, and a new one sends fewer files. A wrong day with no replacement can't be withdrawn. An archive of release 0.9.0 or earlier lists a tap that was retired after its last day | [archive-lives](archive-lives.md) |
 | A missing caveat | A tap's watchers are on several hosts, or have several state folders. An open file that was never seen to grow comes back shorter, or one is lost within 3 s of its watcher's death. One of a tap's watchers is stopped while it can't read its folder | [tap-ledger](tap-ledger.md#what-is-left) |
 | A double count | A file begins with a counted one, and goes on with a merge that has that one again. This was seen in the model of the rule | [changed-tests](changed-tests.md#the-last-readings) |
 | A missing note | A snapped or redated copy counts twice by the rule, but nobody is told if it is of stray hours, or of a file that release 0.8.0 or 0.9.0 had matched | [counting-records](counting-records.md) |
@@ -59,4 +59,5 @@ These have no file of their own.
 - One answer can speak of both "2 of its 2 writers" and "its one writer", since gaps go by the files and overlaps by `--writers`.
 - `export --group FILE --out FILE` overwrites its own list. `hypersum.read` refuses a CSV with the group `NA`.
 - `cluster restore` and `delete` count receipts as captures, also those with no packets. `status --windows` doesn't say what such a receipt is.
+- If an archived day's blobs are removed and its entry stays, only a run with `--check` or its expiry notices. `archive --to` takes an address that names a life, and a day can then expire as one that was set aside.
 - `tap units` doesn't check that the client file is for that tap.
