@@ -40,6 +40,7 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | A wait | A full cluster has lost a node, and the copies that one node must gain of one day's matrices don't fit in its reserve, which grows with them up to 15% of the disk. It refuses uploads until it gets more room | [C162](bugs/C162.md) |
 | A wait | Disks were full before the oldest day was published, and its bytes need more than the reserve. Uploads are refused until there is more room | [J316](bugs/J316.md) |
 | A wait | A file that may be a copy or a merge comes by `PUT` to a node that can't hold it. No room is made for it, as it is for `send` | [J450](bugs/J450.md) |
+| An early expiry | While data moves apart over machines on nearly full disks, a published day's captures can go one small file sooner than they would have | [C801](bugs/C801.md) |
 | A needless halt | In a cluster that can serve without workers, such as one of three nodes, a lagging control node and one with an old disk can restart without the third, so that a restore is needed. After a power cut, a restore can ask for `--without` though every disk is sound | [J4](bugs/J4.md), [J26](bugs/J26.md) |
 | A needless note or gap | A writer is further out of order across a rotation than within either file. A followed file that is replayed goes on after an empty hour | [file-spans](file-spans.md) |
 | A false alarm | A sound node was once reported on a busy machine | [K3](bugs/K3.md) |
