@@ -596,3 +596,4 @@ Only 36 were run: P1 to P8 and P10 to P19, P301 to P308, J301, C301 to C306 and 
 | `bench/rough_taps.py` sent no beginning that left a file only a copy | Weaker, since it changed the workload. That is undone, and [the truth is mended](counting-records.md#a-rough-day-on-200-nodes) |
 | fc47959f: the test of deleted days, and the simulation's judge | As strict, and stricter |
 | fc47959f: the model in `support/client/contract.py` | Stricter on strays and shared beginnings. Weaker in one case, which is open: after A, the file A + sorted(A + B) was a merge, and now counts A twice. The guard's `_goes_on_from` probably does the same |
+| `faults/wire.py` crashed on `send --json` of a copy, which prints no acknowledgement. It now records that as it does the command's refusals | Not yet read by a second reader |

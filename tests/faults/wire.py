@@ -91,6 +91,10 @@ class Wire:
             assert list(printed) == ["caveats"], done.stdout
             assert printed["caveats"]
             return "[]"
-        if done.returncode:
+        # `send` turns a copy away with status 0 and no acknowledgement. It is recorded as a refusal.
+        is_copy = (
+            arguments[0] == "send" and "--json" in line and not done.stdout and "is a copy" in done.stderr
+        )
+        if done.returncode or is_copy:
             raise Failed(done.stderr[-3000:] or f"exit status {done.returncode}")
         return done.stdout
