@@ -42,7 +42,9 @@ def segments(shapes: Sequence[Shape], shrink: int) -> Iterator[Segment]:
         census = count_piece(io.BytesIO(data), None, last=True, on_leaf=lambda _: None, sample_stride=2**20)
         assert census.sample and census.sample.marks
         marks = [mark._replace(rank=mark.rank // shrink) for mark in read_marks(census.sample.marks)]
-        sample = replace(census.sample, marks=packed_marks(sorted(marks, key=lambda mark: mark.order)))
+        sample = replace(
+            census.sample, marks=packed_marks(sorted(marks, key=lambda mark: (mark.rank, mark.time_us)))
+        )
         piece = Piece(0, len(data), replace(census, sample=sample), ())
         yield Segment(file.stem, tap, file.stem, 0, pack([piece]), path=file.stem.encode())
 

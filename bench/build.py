@@ -27,10 +27,10 @@ import numpy as np
 import zstandard
 
 import hypersum
-from bench import peers, plain_captures
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from bench import peers, plain_captures, table_peers
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 
 DAY = "2027-01-04"
 METHOD = "graphblas-windows"  # The Graph Challenge's.
@@ -96,7 +96,7 @@ def run_build(python: str, files: list[Path], cores: int, store: Path, *options:
 
 
 def compare(args: argparse.Namespace, files: list[Path], truth: dict, cores: int) -> dict[str, list[float]]:
-    # The peers count only packets, so "packets-only" does their job, and "hypersum" adds bytes and services.
+    # "packets-only" does the job of `peers.py`, and "hypersum" that of `table_peers.py`.
     builds = dict.fromkeys(("hypersum", "packets-only"), sys.executable)
     builds |= {"baseline": args.baseline} if args.baseline else {}
     totals, times = (int(truth[None][1].sum()), len(truth[None][0])), defaultdict(list)
@@ -111,7 +111,7 @@ def compare(args: argparse.Namespace, files: list[Path], truth: dict, cores: int
                     )
                 else:
                     result = output_of(
-                        args.peer_python, peers.__file__, name, *files, "--threads", cores, "--out", out
+                        args.peer_python, table_peers.__file__, name, *files, "--threads", cores, "--out", out
                     )
                 if (result["packets"], result["cells"]) != totals:
                     sys.exit(f"{name} counted {result}, not {totals}")
@@ -127,11 +127,10 @@ def report(times: dict[str, list[float]]) -> None:
     print("| | Median s | Worst s | Beyond decompression |\n| --- | --- | --- | --- |")
     for name, runs in times.items():
         print(f"| {name} | {median[name]:.2f} | {max(runs):.2f} | {beyond[name]:.2f} |")
-    if METHOD in times:
-        print(f"{median[METHOD] / median['hypersum']:.2f}x as fast as the Graph Challenge's method")
-    if tuned := [beyond[name] for name in TUNED if name in times]:
-        print(f"{beyond['hypersum'] / min(tuned):.2f} of the fastest peer's time beyond decompression")
-        print(f"{median['hypersum'] / (min(tuned) + median['decompression']):.2f} of its whole time")
+    print(f"build takes {median['hypersum'] / median['decompression']:.2f} times as long as decompression")
+    for own, rivals in ("hypersum", table_peers.PEERS), ("packets-only", TUNED), ("packets-only", [METHOD]):
+        if best := min((name for name in rivals if name in times), key=median.get, default=None):
+            print(f"{own} is {median[best] / median[own]:.2f} times as fast as {best}")
 
 
 def main() -> None:
@@ -142,7 +141,12 @@ def main() -> None:
     parser.add_argument("--files", type=int, default=8, help="of 5 million packets each")
     parser.add_argument("--cores", type=int, nargs="+", default=[1])
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--peers", nargs="*", choices=peers.PEERS, default=[METHOD, *TUNED])
+    parser.add_argument(
+        "--peers",
+        nargs="*",
+        choices=[*peers.PEERS, *table_peers.PEERS],
+        default=[METHOD, *TUNED, *table_peers.PEERS],
+    )
     parser.add_argument("--peer-python", default=sys.executable, help="a Python that has the peers")
     parser.add_argument("--baseline", help="a Python that has another version of hypersum")
     parser.add_argument("--scratch", default="/var/tmp", help="where results are written: a real disk")

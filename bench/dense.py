@@ -32,8 +32,8 @@ from bench import dense_peers, drawn
 from bench.live import written_bytes
 from hypersum.analysis.query.top import top
 from hypersum.analysis.query.verify import verify
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
 from hypersum.matrix.cells import Cells, fingerprint

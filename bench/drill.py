@@ -20,11 +20,11 @@ from tempfile import TemporaryDirectory
 import numpy as np
 
 import hypersum
-from hypersum.analysis.addresses import Addresses, packed
-from hypersum.analysis.notation import address_text
-from hypersum.analysis.selection import Filter, Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.addresses import Addresses, packed
+from hypersum.analysis.shared.notation import address_text
+from hypersum.analysis.shared.selection import Filter, Selection
 from hypersum.protocol import api
 
 HEARTBEATS_S = 2.0

@@ -15,7 +15,7 @@ import zstandard
 from msgspec.structs import astuple
 
 import hypersum
-from hypersum.analysis.store import open_source
+from hypersum.analysis.reader.store import open_source
 
 FILE_HEADER, RECORD_HEADER = 24, 16
 FIRST_UNUSED = 224 << 24  # No generated IPv4 address is this high, so IPv6 ones are numbered from here.

@@ -70,10 +70,13 @@ def _stand_in(fakes: Any, index: int, ports: Any, started: Any) -> None:
         runs = json.loads(request.body)["runs"]
         request.reply(uploads.Lease("upload", tuple(map(place, runs)), frozenset(), b"ticket"))
 
+    def bundle(request: Any) -> None:
+        reply([ack] * len(msgspec.msgpack.decode(request.body, type=uploads.SendBundle).files))(request)
+
     ack = Ack("", "", 0, 0, 0, False, False, {}, ())
     counted, ended = reply(uploads.PieceCount("done", b"counted")), reply(uploads.Ending(ack))
     node = fakes.node(open_upload=lease, upload=discard, count_piece=counted, end_upload=ended)
-    node.routes |= {"await-ready": reply(True), "protect": reply(())}
+    node.routes |= {"await-ready": reply(True), "protect": reply(()), "send-bundle": bundle}
     node.RequestHandlerClass.disable_nagle_algorithm = True
     node.socket.listen(128)
     ports[index] = node.server_port

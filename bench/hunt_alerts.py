@@ -1,10 +1,10 @@
 """Time the alerts of `hunt --follow` on a local cluster that holds a week of a lifelike site.
 
-    python -m bench.hunt_alerts DIR [--packets 4e6] [--background 4.5e7] [--nodes 3] [--events 8]
+    python -m bench.hunt_alerts DIR [--packets 4e6] [--background 4.5e7] [--nodes 3] [--events 8] [--taps 4]
 
 `--background` adds so many of a backbone's packets to each day: 1.4e7 give a core its share of a full day.
-A tap sends a small file every 3 s, so there is always a new snapshot.
-Floods and scans take turns. Each is timed from the start of its upload to the webhook's call.
+Some taps write packets as they would see them, and `send --watch` follows their open files. Floods of one
+minute take turns at the taps. Each is timed from its first packets to the webhook's call, and ends then.
 """
 
 import argparse
@@ -16,16 +16,16 @@ import subprocess
 import sys
 import threading
 import time
+from contextlib import ExitStack
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
-from hypersum.client.cluster import Cluster
 from hypersum.generate.lifelike.site import HOME
 from tests.analysis.stores import pcap
 
 PROGRAM = [sys.executable, "-m", "hypersum"]
-PATIENCE_S = 600
+PATIENCE_S, FLOOD_S, STEP_S = 180, 60, 0.2
 posted: queue.Queue[str] = queue.Queue()
 
 
@@ -43,24 +43,32 @@ def run(*words: object) -> None:
     subprocess.run([*PROGRAM, *map(str, words)], check=True, stdout=subprocess.DEVNULL)
 
 
-def trickle(cluster: Cluster, ended: threading.Event) -> None:
-    while not ended.wait(3):
-        now = int(time.time())
-        capture = pcap((now, f"151.{n}.0.1", f"152.{n}.0.1", 1) for n in range(200))
-        cluster.upload("tap00", f"live-{now}", capture, separate=True)
+class Tap(threading.Thread):
+    """Writes 1,000 ordinary packets a second, and `rate` more to its `victim` if it has one."""
+
+    def __init__(self, folder: Path, rate: int) -> None:
+        super().__init__(daemon=True)
+        folder.mkdir(parents=True)
+        self.folder, self.rate, self.victim = folder, rate, ""
+
+    def run(self) -> None:
+        with (self.folder / "live.pcap").open("wb", buffering=0) as file:
+            file.write(header := pcap([]))
+            while not time.sleep(STEP_S):
+                links = [(f"151.{n}.0.1", f"152.{n}.0.1") for n in random.sample(range(250), 200)]
+                for _ in range(int(self.rate * STEP_S) * bool(victim := self.victim)):
+                    links.append((f"150.{'.'.join(map(str, random.randbytes(3)))}", victim))
+                file.write(pcap((int(time.time()), *ends, 1) for ends in links)[len(header) :])
 
 
-def alert_s(cluster: Cluster, number: int) -> float:
-    host, now = f"10.0.0.{20 + number}", int(time.time())
-    if is_flood := number % 2 == 0:
-        links = [(f"150.{number}.{n // 250}.{n % 250}", host) for n in range(20_000)]
-    else:
-        links = [(host, f"10.{100 + number}.{n // 250}.{n % 250}") for n in range(500)]
-    capture, began_s = pcap((now, *ends, 1) for ends in links), time.monotonic()
-    cluster.upload("tap00", f"event-{number}", capture, separate=True)
-    while posted.get(timeout=PATIENCE_S) != host:
+def alert_s(tap: Tap, victim: str) -> float:
+    began_s, tap.victim = time.monotonic(), victim
+    (ending := threading.Timer(FLOOD_S, setattr, [tap, "victim", ""])).start()
+    while posted.get(timeout=PATIENCE_S) != victim:
         pass
-    print(f"{'flood' if is_flood else 'scan'}: {(took_s := time.monotonic() - began_s):.1f} s", flush=True)
+    ending.cancel()
+    tap.victim = ""
+    print(f"{victim}: {(took_s := time.monotonic() - began_s):.1f} s", flush=True)
     return took_s
 
 
@@ -71,6 +79,8 @@ def main() -> None:
     parser.add_argument("--background")
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--events", type=int, default=8)
+    parser.add_argument("--taps", type=int, default=4)
+    parser.add_argument("--rate", type=int, default=2000, help="A flood's packets a second.")
     options = parser.parse_args()
     folder, client_file = options.folder, options.folder / "cluster" / "client.toml"
     store = "--store", client_file
@@ -88,24 +98,25 @@ def main() -> None:
                 run("publish", day, *store)
                 run("top", day, "--by", "src-bytes", *store)  # Captures stay until their bytes are counted.
                 run("delete", day, "--captures", *store)
-        with HTTPServer(("127.0.0.1", 0), Hook) as server, Cluster(client_file) as cluster:
+        with HTTPServer(("127.0.0.1", 0), Hook) as server, ExitStack() as stack:
+
+            def start(*words: object) -> None:
+                process = subprocess.Popen([*PROGRAM, *map(str, words), *store], stdout=subprocess.DEVNULL)
+                stack.enter_context(process)
+                stack.callback(process.terminate)
+
             threading.Thread(target=server.serve_forever, daemon=True).start()
-            words = "hunt", "--follow", "--home", ",".join(HOME), "--state", folder / "state", *store
-            url = f"http://127.0.0.1:{server.server_port}/"
-            with subprocess.Popen(
-                [*PROGRAM, *words, "--webhook", url], stdout=subprocess.DEVNULL
-            ) as follower:
-                threading.Thread(target=trickle, args=(cluster, ended := threading.Event())).start()
-                try:
-                    alert_s(cluster, options.events)  # Not counted: it waits for the first whole hunt.
-                    times_s = []
-                    for number in range(options.events):
-                        time.sleep(random.uniform(0, 10))
-                        times_s.append(alert_s(cluster, number))
-                    print(f"from {min(times_s):.1f} to {max(times_s):.1f} s")
-                finally:
-                    ended.set()
-                    follower.terminate()
+            live = [Tap(folder / "live" / f"live{n}", options.rate) for n in range(options.taps)]
+            for tap in live:
+                tap.start()
+                start("send", "--watch", tap.folder, "--separate")
+            hook = "--webhook", f"http://127.0.0.1:{server.server_port}/"
+            start("hunt", "--follow", "--home", ",".join(HOME), "--state", folder / "state", *hook)
+            times_s = []
+            for number in range(options.events):  # The first begins as the follower and the senders start.
+                times_s.append(alert_s(live[number % len(live)], f"10.0.0.{20 + number}"))
+                time.sleep(random.uniform(0, 10))
+            print(f"from {min(times_s):.1f} to {max(times_s):.1f} s")
     finally:
         run("cluster", "down", "--dir", folder / "cluster")
 

@@ -1,8 +1,8 @@
-"""Judge `hunt` on networks that were written without sight of its rules.
+"""Judge `hunt` on generated networks: what it misses, and what it lists on quiet days.
 
-    python -m bench.hunt_networks college|company DIR [--seeds 1,2,3] [--program HYPERSUM] [--no-home]
+    python -m bench.hunt_networks college|company|offices DIR [--seeds 1,2,3] [--program HYPERSUM] [--no-home]
 
-`bench/networks/` writes each seed's three weeks into DIR, one for each network, and later runs reuse them.
+`bench/networks/` writes each seed's weeks into DIR, one for each network, and later runs reuse them.
 `--background 5e6` adds so many packets of a backbone to each day, as one more tap.
 An incident is found if one of its day's first ten findings names one of its addresses in one of its hours.
 """
@@ -21,7 +21,10 @@ FIRST = 10
 
 
 def run(*words: object) -> bytes:
-    return subprocess.run(list(map(str, words)), check=True, capture_output=True).stdout
+    done = subprocess.run(list(map(str, words)), capture_output=True)
+    if done.returncode != 3:  # That is an empty list for a day with a caveat.
+        done.check_returncode()
+    return done.stdout
 
 
 def names(finding: dict, incident: dict) -> bool:
@@ -39,7 +42,7 @@ def names(finding: dict, incident: dict) -> bool:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("network", choices=["college", "company"])
+    parser.add_argument("network", choices=["college", "company", "offices"])
     parser.add_argument("dir", type=Path)
     parser.add_argument("--seeds", default="1,2,3")
     parser.add_argument("--program", default="hypersum")

@@ -4,7 +4,7 @@
 
 The week is made once, and kept in FILE. 1.4e7 packets give 2 million cells a day, a share of 1,000 cores.
 Its IPv4 addresses are pressed together until a /24 has as many cells as on a full day, when all are in use.
-`--network` takes a two-way site of `bench.hunt` instead, with incidents on its last day.
+`--network` takes a two-way site instead, with incidents on its last day.
 The floor is the time that it takes only to decode the same tiles.
 """
 
@@ -17,12 +17,11 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.hunt.glance import Lookout
 from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.hunt.site import Site
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.selection import Selection
 from hypersum.generate.flows import Network
 from hypersum.generate.laws import expected_cells
 from hypersum.generate.traffic import Traffic, plan_files
@@ -80,7 +79,7 @@ def main() -> None:
         digest = sha256(repr(found).encode()).hexdigest()[:8]
         print(f"hunt: {time.process_time() - began_s:.2f} s, and {len(found)} findings with digest {digest}")
     # To a follower that first saw one packet less in the last hour, that hour has grown.
-    last, asked = store.published[DAYS[-1]], {"lookout": Lookout(), "recurring": False}
+    last, asked = store.published[DAYS[-1]], {"recurring": False}
     asked["site"] = Site(home and Addresses.parse(home))
     less = replace(last.periods[23], packets=last.periods[23].packets - 1)
     for manifest in replace(last, periods=last.periods | {23: less}), last:

@@ -1,13 +1,15 @@
 """The large site: months of small days, a day of very many cells, and live taps that close it.
 
-Start a cluster, and give every command the same options, such as
-`--store client.toml --taps 300 --cells 20e9 --rate 11.6e6 --seconds 300`. Run them in this order.
-Those that take `--of` and `--index` are shared among so many machines.
+Give every command the same options, such as
+`--store CONFIG/client.toml --taps 300 --threads 16 --cells 20e9 --rate 11.6e6 --seconds 600`, and run them in
+this order. Those that take `--of` and `--index` are shared among so many machines. bench/README.md has more.
 
+    node      (each node's machine) becomes the node at `--address`, with an empty folder `--dir`
     history   (shared) sends and publishes the earlier days
     backlog   (shared) fills the day with about one packet a cell
     list_taps lists all the taps, and signs the backlog's off
     tap       (shared) and `follow` (once) run together, from the time `--at`, as in `bench.live`
+    minutes   reads a node's log from standard input, and prints what it did in each minute from `--at`
     share     (shared) prints the truth about some files, and the sums of some tiles
     judge     reads all those lines from standard input, and prints the whole truth if the tiles agree with it
     ask       times the real commands. With a truth on standard input, it checks the answers that this holds
@@ -15,16 +17,17 @@ Those that take `--of` and `--index` are shared among so many machines.
 
 import argparse
 import json
+import os
 import subprocess
 import sys
 import time
 from datetime import date, timedelta
+from pathlib import Path
 from typing import Any
 
 import msgspec
-import numpy as np
 
-from bench import live
+from bench import live, node_log
 from hypersum.client.cluster import Cluster
 from hypersum.generate.check import Sums, compare_sums, sum_tiles
 from hypersum.generate.flows import Flows, Network
@@ -32,10 +35,25 @@ from hypersum.generate.laws import expected_pairs
 from hypersum.generate.records import stream
 from hypersum.generate.traffic import File, Kind, Stretch, Traffic, plan_files, sparse_files, tap_name, totals
 from hypersum.generate.truth import Truth, sampled_hosts, truth_of
+from hypersum.node.label import declare_new
 from hypersum.protocol import api
 
 SMALL_DAY_PACKETS = 20_000
-NOISE = (slice(34, 36), slice(40, 42), slice(54, 62), slice(64, 68), slice(74, None))  # In a record of TCP.
+
+
+def node(args: argparse.Namespace) -> None:
+    """The cluster's files lie beside the client's."""
+    declare_new(args.dir)
+    if not os.fork():
+        node_log.note_usage(args.dir)
+        os._exit(0)
+    words = [sys.executable, "-m", "hypersum", "node", "--config", Path(args.store).with_name("cluster.toml")]
+    words += ["--dir", args.dir, "--address", args.address, "--zone", f"zone{args.index % 3}"]
+    os.execv(sys.executable, [*words, "--cores", str(args.cores)])
+
+
+def minutes(args: argparse.Namespace) -> None:
+    print(*node_log.by_minute(sys.stdin, args.at), sep="\n")
 
 
 def earlier_days(args: argparse.Namespace) -> list[str]:
@@ -67,25 +85,19 @@ class LargeNetwork(Network):
 
 def backlog_files(plan: live.Plan) -> list[File]:
     """Return this machine's files."""
-    args, packets = plan.args, plan.args.cells
+    if not (packets := (args := plan.args).cells):
+        return []
     for _ in range(8):
         packets *= args.cells / (16**2 * expected_pairs(packets / 16**2))
     factor = 1 + expected_pairs(packets) / live.DAY_CELLS  # Gives as many packets on the usual network.
     return sparse_files(plan.traffic, factor, args.of)[args.index :: args.of]
 
 
-def without_noise(_: list[Flows], groups: list[np.ndarray]) -> None:
-    """Clear the fields that nothing counts, since test disks hold no 20 billion packets of the usual size."""
-    for records in groups:
-        for field in NOISE:
-            records.view(np.uint8).reshape(-1, records.itemsize)[:, field] = 0
-
-
 def backlog(args: argparse.Namespace) -> dict[str, float]:
     plan, started_s, size = live.Plan(args), time.time(), 0
     with Cluster(args.store) as cluster:
         for file in (files := backlog_files(plan)):
-            data = b"".join(stream(LargeNetwork(plan.traffic), file, on_records=without_noise))
+            data = b"".join(stream(LargeNetwork(plan.traffic), file, on_records=live.without_noise))
             cluster.upload(file.tap, file.stem, data)
             size += len(data)
     return {"from_s": started_s, "to_s": time.time(), "packets": sum(f.packets for f in files), "bytes": size}
@@ -95,7 +107,7 @@ def list_taps(args: argparse.Namespace) -> None:
     """The files of unlisted taps would be read for each append that covers the same time."""
     live.list_taps(args)
     with Cluster(args.store) as cluster:
-        for name in map(tap_name, range(live.Plan(args).traffic.taps)):
+        for name in map(tap_name, range(live.Plan(args).traffic.taps if args.cells else 0)):
             cluster.call(api.SetTap(name, listed=True))
             cluster.sign_off(api.SignOff(name, args.day), live.GIVE_UP_S)
 
@@ -123,7 +135,9 @@ def ask(args: argparse.Namespace) -> None:
     plan, day, days = live.Plan(args), args.day, earlier_days(args)
     (source, *_), (destination, *_) = sampled_hosts(plan.traffic)
     addressed = SMALL_DAY_PACKETS - totals(Traffic(day, SMALL_DAY_PACKETS))[Kind.ARP]
-    right = {f"stats {days[0]}..{days[-1]}": len(days) * addressed}
+    right = {f"stats {days[0]}..{days[-1]}": len(days) * addressed} if days else {}
+    spans = [f"seen {days[-89:][0]}..{day} --either {source}", f"top {days[-29:][0]}..{day}"] if days else []
+    spans += right
     if text := sys.stdin.read():
         truth = msgspec.json.decode(text, type=Truth)
         right[f"stats {day}"] = sum(truth.packets) - sum(truth.unaddressed)
@@ -137,9 +151,7 @@ def ask(args: argparse.Namespace) -> None:
         f"top {day} -n 1000",
         f"host {source} {day}",
         f"stats {day} --src 32.0.0.0/3",
-        f"seen {days[-89:][0]}..{day} --either {source}",
-        f"top {days[-29:][0]}..{day}",
-        f"stats {days[0]}..{days[-1]}",
+        *spans,
     ):
         words = [sys.executable, "-m", "hypersum", *command.split(), "--json", "--store", args.store]
         started_s = time.time()
@@ -159,9 +171,11 @@ def packets_in(answer: Any) -> int:
 
 def main() -> None:
     commands = {"tap": live.run_taps, "follow": live.follow}
-    commands |= {run.__name__: run for run in (history, backlog, list_taps, share, judge, ask)}
+    commands |= {run.__name__: run for run in (node, minutes, history, backlog, list_taps, share, judge, ask)}
     parser = live.options("bench.large_site", __doc__, commands)
     parser.add_argument("--days", type=int, default=913, help="how many earlier days there are")
+    parser.add_argument("--address", help="this machine's node's, as HOST:PORT")
+    parser.add_argument("--cores", type=int, default=1, help="of that node")
     args = parser.parse_args()
     if found := commands[args.command](args):
         print(msgspec.json.encode(found, enc_hook=float).decode())

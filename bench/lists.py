@@ -18,7 +18,7 @@ from pathlib import Path
 import numpy as np
 
 import hypersum
-from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.shared.addresses import Addresses
 
 
 def timed(name: str, runs: int, *words: object) -> object:

@@ -4,19 +4,21 @@
 
 On separate machines, run `observe` on one and `tap` on the others, with the same options and `--at`.
 A writer keeps to a timetable, so the observer knows when each packet reached its file without being told.
+With `--threads`, each tap has so many writers. Those rotate together, and each tap at a moment of its own.
 """
 
 import argparse
+import heapq
 import json
 import os
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Generator, Iterable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
-from itertools import pairwise
+from itertools import chain, islice, pairwise
 from pathlib import Path
 from typing import Any
 
@@ -27,12 +29,20 @@ from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
 from hypersum.errors import NotFound, Unavailable
 from hypersum.generate.check import compare_sums, sum_tiles
-from hypersum.generate.flows import Network
+from hypersum.generate.flows import Flows, Network
 from hypersum.generate.records import Compression, stream
-from hypersum.generate.traffic import File, Late, Traffic, late_files, sparse_files
+from hypersum.generate.traffic import (
+    BATCH_PACKETS,
+    File,
+    Kind,
+    Late,
+    Stretch,
+    Traffic,
+    late_files,
+    sparse_files,
+)
 from hypersum.generate.truth import Truth, truth_of
 from hypersum.periods import DAY_S, WHOLE_DAY, start_s
-from hypersum.plan.receipt import VOID
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 
@@ -40,6 +50,7 @@ TICK_S = 0.1  # Of a writer, and of the observer.
 WARM_S = 10  # The watcher's start is left out of its cost.
 GIVE_UP_S = 300
 DAY_CELLS = 2e9
+NOISE = (slice(34, 36), slice(40, 42), slice(54, 62), slice(64, 68), slice(74, None))  # In a record of TCP.
 
 
 class Plan:
@@ -47,27 +58,37 @@ class Plan:
 
     def __init__(self, args: argparse.Namespace) -> None:
         self.args, self.day, self.seconds = args, args.day, args.seconds * len(args.rate)
-        # Where each rate begins, in seconds and in a tap's packets.
+        # Where each rate begins, in seconds and in a writer's packets.
         self.steps_s = np.arange(len(args.rate) + 1) * args.seconds
-        self.steps = np.cumsum([0, *args.rate]) * args.seconds // args.taps
-        self.tick_packets = max(1, int(min(args.rate) / args.taps * TICK_S))
+        self.steps = np.cumsum([0, *args.rate]) * args.seconds // (writers := args.taps * args.threads)
+        self.tick_packets = max(1, int(min(args.rate) / writers * TICK_S))
         self.traffic = Traffic(args.day, 60 * 10**9, max(40, args.taps))
         self.network = Network(self.traffic)
-        shapes = [Late(int(self.steps[-1]), min(60, -(-self.seconds // 60)))] * args.taps
+        shapes = [Late(int(self.steps[-1]), min(60, -(-self.seconds // 60)))] * writers
         self.stretches = [file.stretches[0] for file in late_files(self.traffic, shapes)]
 
     def name(self, tap: int) -> str:
         return f"live{tap:03}"
 
     def due_s(self, packets: Any) -> Any:
-        """Return when a tap has written so many."""
+        """Return when a writer has written so many."""
         return self.args.at + np.interp(packets, self.steps, self.steps_s)
 
-    def files(self, tap: int) -> list[File]:
-        whole = self.stretches[tap]
-        starts = np.interp(range(0, self.seconds, self.args.rotate), self.steps_s, self.steps)
+    def files_of(self, tap: int, thread: int) -> list[File]:
+        args, whole = self.args, self.stretches[tap * self.args.threads + thread]
+        ahead_s = tap * args.rotate // args.taps if args.threads > 1 else 0
+        starts = np.interp(range(-ahead_s, self.seconds, args.rotate), self.steps_s, self.steps)
         edges = [*map(int, starts), whole.packets]
-        return [File(self.name(tap), f"{a:012}", (whole.cut(a, b),)) for a, b in pairwise(edges)]
+
+        def stretches(start: int, stop: int) -> tuple[Stretch, ...]:
+            """A writer generates a batch of packets at a time, so the threads take turns at that."""
+            cut = min(stop, start + BATCH_PACKETS * thread // args.threads)
+            return tuple(whole.cut(a, b) for a, b in pairwise((start, cut, stop)) if a < b)
+
+        return [File(self.name(tap), f"{thread}-{a:012}", stretches(a, b)) for a, b in pairwise(edges)]
+
+    def files(self, tap: int) -> list[File]:
+        return [file for thread in range(self.args.threads) for file in self.files_of(tap, thread)]
 
     def backlog(self, tap: int) -> list[File]:
         """Files of mostly new cells, so that they fill the day's matrix and not the disks."""
@@ -78,11 +99,23 @@ class Plan:
         return truth_of(self.network, [*self.backlog(tap), *self.files(tap)])
 
 
-def slices(network: Network, file: File, packets: float) -> Iterator[tuple[bytes, float]]:
+def without_noise(drawn: list[Flows], groups: list[np.ndarray]) -> None:
+    """Clear TCP's fields that nothing counts, so that test disks hold twice as many packets."""
+    for records in (group for flows, group in zip(drawn, groups, strict=True) if flows.kind == Kind.TCP):
+        for field in NOISE:
+            records.view(np.uint8).reshape(-1, records.itemsize)[:, field] = 0
+
+
+def slices(
+    network: Network, file: File, packets: float, *, noise: bool = True
+) -> Iterator[tuple[bytes, float]]:
     """Yield a file in parts of about so many packets, cut at any byte, and the packets in each."""
-    chunks = stream(network, file, Compression.NONE)
-    yield next(chunks), 0
-    for batch, chunk in zip(file.batches(), chunks, strict=True):
+    chunks = stream(network, file, Compression.NONE, on_records=(lambda *_: None) if noise else without_noise)
+    header, ahead = next(chunks), list(islice(chunks, 1))  # So the first files are ready before they are due.
+    yield header, 0
+    for batch, chunk in zip(
+        file.batches(), chain((ahead.pop() for _ in range(len(ahead))), chunks), strict=True
+    ):
         parts = max(1, round(batch.packets / packets))
         for start, end in pairwise(len(chunk) * part // parts for part in range(parts + 1)):
             yield chunk[start:end], batch.packets / parts
@@ -107,17 +140,22 @@ def written_bytes(pid: int) -> int:
     return int(Path(f"/proc/{pid}/io").read_text().partition("\nwrite_bytes:")[2].split()[0])
 
 
-def write(plan: Plan, tap: int, folder: Path) -> Iterator[float]:
-    """Write a tap's files and then the next day's first packet. Yield when each write is due."""
+def write(plan: Plan, tap: int, thread: int, folder: Path) -> Generator[float, None, None]:
+    """Write a thread's files and then the next day's first packet. Yield when each write is due.
+
+    The last file stays open until this is closed. Closed files of one packet could all be one writer's.
+    """
     written = 0.0
-    for file in plan.files(tap):
+    for file in plan.files_of(tap, thread):
         with (folder / f"{file.stem}.pcap").open("wb", buffering=0) as out:
-            for data, packets in slices(plan.network, file, plan.tick_packets):
+            for data, packets in slices(
+                plan.network, file, plan.tick_packets, noise=not plan.args.without_noise
+            ):
                 yield plan.due_s(written := written + packets)
                 out.write(data)
-    with (folder / "next-day.pcap").open("wb", buffering=0) as out:
+    with (folder / f"{thread}-next-day.pcap").open("wb", buffering=0) as out:
         out.write(next_days_packet(plan.network, file))
-        yield time.time() + 10
+        yield 0
 
 
 def send_backlog(args: argparse.Namespace) -> None:
@@ -132,7 +170,7 @@ def send_backlog(args: argparse.Namespace) -> None:
 
 def run_taps(args: argparse.Namespace) -> dict[str, Any]:
     """Run every `--of`th tap, each with a watcher of its own."""
-    plan, watchers, due, late_s, used = Plan(args), [], {}, 0.0, dict[int, float]()
+    plan, watchers, due, late_s, used = Plan(args), [], [], 0.0, dict[int, float]()
     with ExitStack() as stack:
         root = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=args.dir)))
         for tap in range(args.index, args.taps, args.of):
@@ -145,23 +183,28 @@ def run_taps(args: argparse.Namespace) -> dict[str, Any]:
             stack.enter_context(watcher)
             stack.callback(watcher.kill)
             watchers.append(watcher)
-            writer = write(plan, tap, folder)
-            due[writer] = next(writer)
+            for writer in (write(plan, tap, thread, folder) for thread in range(args.threads)):
+                stack.callback(writer.close)
+                heapq.heappush(due, (next(writer), len(due), writer))
+        polled_s = 0.0
         while due:
-            writer = min(due, key=due.__getitem__)
-            time.sleep(max(0, due[writer] - time.time()))
-            if ended := [watcher.returncode for watcher in watchers if watcher.poll() is not None]:
-                raise RuntimeError(f"watchers have ended, with {ended}")
-            late_s = max(late_s, time.time() - due[writer])
-            if not used and due[writer] >= args.at + WARM_S:
+            due_s, number, writer = heapq.heappop(due)
+            if (early_s := due_s - time.time()) > 0:
+                time.sleep(early_s)
+            if due_s > polled_s + 1:
+                if ended := [watcher.returncode for watcher in watchers if watcher.poll() is not None]:
+                    raise RuntimeError(f"watchers have ended, with {ended}")
+                polled_s = due_s
+            late_s = max(late_s, time.time() - due_s)
+            if not used and due_s >= args.at + WARM_S:
                 used = {watcher.pid: cpu_s(watcher.pid) for watcher in watchers}
-            due[writer] = next(writer, 0)
-            due = {writer: at_s for writer, at_s in due.items() if at_s}
+            if due_s := next(writer):
+                heapq.heappush(due, (due_s, number, writer))
         shares = [(cpu_s(pid) - before) / (plan.seconds - WARM_S) for pid, before in used.items()]
         with Cluster(args.store) as cluster:
             while (
                 not cluster.call(api.GetDay(args.day)).version
-                and time.time() < args.at + plan.seconds + GIVE_UP_S
+                and time.time() < args.at + plan.seconds + args.give_up
             ):
                 time.sleep(1)
         peak = max(peak_mib(watcher.pid) for watcher in watchers)
@@ -172,7 +215,7 @@ def list_taps(args: argparse.Namespace) -> None:
     """Have the day wait for the live taps."""
     with Cluster(args.store) as cluster:
         for name in map(Plan(args).name, range(args.taps)):
-            cluster.call(api.SetTap(name, listed=True))
+            cluster.call(api.SetTap(name, listed=True, writers=args.threads))
 
 
 def observe(args: argparse.Namespace) -> dict[str, Any]:
@@ -181,6 +224,8 @@ def observe(args: argparse.Namespace) -> dict[str, Any]:
         truths = pool.map(Plan(args).truth, range(args.taps))
         list_taps(args)
         found = follow(args)
+        if not found["close_s"]:
+            raise SystemExit(json.dumps(found))
         truth, *others = truths
     for other in others:
         truth.add(other)
@@ -190,51 +235,67 @@ def observe(args: argparse.Namespace) -> dict[str, Any]:
 
 
 def follow(args: argparse.Namespace) -> dict[str, Any]:
-    """Read `--so-far` until the day is published, and return the packets' ages and the close's time."""
-    plan, ages = Plan(args), list[tuple[float, float]]()
-    end_s = args.at + plan.seconds
+    """Read `--so-far` until the day is published, and return the packets' ages and the close's time.
+
+    If it gives up, there is no `close_s`, and the packets that it never saw count with their ages by then.
+    """
+    plan, ages = Plan(args), list[np.ndarray]()  # Each has when some packets were written, and their ages.
+    end_s, step = args.at + plan.seconds, plan.tick_packets
     seen, manifest = dict.fromkeys(map(plan.name, range(args.taps)), 0), None
     rounds, cutoff = list[float](), 0
+
+    def see(name: str, packets: int, now_s: float) -> None:
+        written_s = plan.due_s(np.arange(-(-seen[name] // step) * step, packets, step))
+        seen[name] = packets
+        ages.append(np.stack([written_s, now_s - written_s]))
+
     with Cluster(args.store) as cluster:
         time.sleep(max(0, args.at - time.time()))
         cells_before = cluster.manifest(args.day, so_far=True).periods[WHOLE_DAY].cells if args.cells else 0
-        while not (manifest and manifest.version):
-            if time.time() > end_s + GIVE_UP_S:
-                raise SystemExit(f"{args.day} has fallen behind: {cluster.call(api.GetDay(args.day))}")
+        while not (manifest and manifest.version) and time.time() < end_s + args.give_up:
             time.sleep(TICK_S if time.time() < end_s else TICK_S / 5)
             with suppress(NotFound, Unavailable):
                 manifest, now_s = cluster.manifest(args.day, so_far=True), time.time()
                 if cutoff == (cutoff := manifest.cutoff):
                     continue
                 rounds.append(max(manifest.timeline.values()))
-                oldest_s = now_s - plan.due_s(min(seen.values()))
+                oldest_s, steps = now_s - plan.due_s(min(seen.values())), [*manifest.timeline.values()][1:]
                 print(
-                    f"{now_s - args.at:.1f} s: oldest {oldest_s:.1f}, {[*manifest.timeline.values()][1:]}",
-                    file=sys.stderr,
+                    f"{now_s - args.at:.1f} s: oldest {oldest_s:.1f}, {cutoff} in, {steps}", file=sys.stderr
                 )
                 for name in seen.keys() & manifest.taps.keys():
-                    before, seen[name] = seen[name], sum(manifest.taps[name].packets)
-                    step = plan.tick_packets
-                    written_s = plan.due_s(np.arange(-(-before // step) * step, seen[name], step))
-                    ages += zip(written_s, now_s - written_s, strict=True)
-        close_s = time.time() - end_s
-        print(f"closed in {close_s:.2f} s", file=sys.stderr)
-        receipts = cluster.receipts(args.day)
-    # The close hurries the last packets, which would flatter the rest.
-    steady = np.array([age for written_s, age in sorted(ages) if written_s < end_s - WARM_S])
-    percentiles = {f"age_{share}_s": round(np.percentile(steady, share), 2) for share in (50, 99, 100)}
-    of_steps = ([age for at_s, age in ages if a <= at_s - args.at < b] for a, b in pairwise(plan.steps_s))
-    return percentiles | {
-        "age_99_of_each_rate_s": [round(np.percentile(step, 99), 2) for step in of_steps],
-        "age_99_last_quarter_s": round(np.percentile(steady[-len(steady) // 4 :], 99), 2),
+                    see(name, sum(manifest.taps[name].packets) // args.threads, now_s)
+    close_s = round(time.time() - end_s, 2) if manifest and manifest.version else None
+    print(f"closed in {close_s} s" if close_s else f"{args.day} has not closed", file=sys.stderr)
+    for name in seen:
+        see(name, int(plan.steps[-1]), time.time())
+    found = _figures_of(plan, *np.concatenate(ages, axis=1)) | {"close_s": close_s}
+    if not manifest:
+        return found
+    return found | {
         "round_50_s": round(np.median(rounds), 2),
-        "round_100_s": max(rounds[1:]),
-        "close_s": round(close_s, 2),
+        "round_100_s": max(rounds[1:], default=None),
         "version": manifest.version,
         "cells_before": cells_before,
         "cells_after": manifest.periods[WHOLE_DAY].cells,
-        "uploads": len(receipts),
-        "receipts": sum(receipt is not VOID for receipt in receipts),
+        "uploads": manifest.cutoff,
+        "list_bytes": sum(part.ref.size for run in manifest.lists for part in run.parts),
+    }
+
+
+def _figures_of(plan: Plan, written_s: np.ndarray, ages_s: np.ndarray) -> dict[str, Any]:
+    def age_s(share: int, from_s: float, to_s: float) -> float | None:
+        own = ages_s[(plan.args.at + from_s <= written_s) & (written_s < plan.args.at + to_s)]
+        return round(np.percentile(own, share), 2) if len(own) else None
+
+    steady_s = plan.seconds - WARM_S  # The close hurries the last packets, which would flatter the rest.
+    minutes = list(pairwise([*range(0, steady_s, 60), steady_s]))
+    return {
+        **{f"age_{share}_s": age_s(share, 0, steady_s) for share in (50, 99, 100)},
+        **{f"age_{share}_by_minute_s": [age_s(share, *one) for one in minutes] for share in (50, 99)},
+        "age_99_of_each_rate_s": [age_s(99, *one) for one in pairwise(plan.steps_s)],
+        "age_99_after_a_minute_s": age_s(99, 60, steady_s),
+        "age_99_last_quarter_s": age_s(99, steady_s * 3 / 4, steady_s),
     }
 
 
@@ -248,7 +309,8 @@ def local_cluster(args: argparse.Namespace, settings: Settings | None = None) ->
 
 
 def run_local(args: argparse.Namespace) -> dict[str, Any]:
-    with local_cluster(args) as cluster, ProcessPoolExecutor(args.jobs) as pool:
+    settings = Settings(publish_after_s=DAY_S)  # Or the day would be published an hour into the run.
+    with local_cluster(args, settings) as cluster, ProcessPoolExecutor(args.jobs) as pool:
         args.store, args.of = cluster.client_file, min(args.jobs, args.taps)
         list(
             pool.map(
@@ -275,6 +337,7 @@ def options(name: str, description: str | None, commands: Iterable[str]) -> argp
     parser = argparse.ArgumentParser(prog=f"python -m {name}", description=description)
     parser.add_argument("command", choices=list(commands))
     parser.add_argument("--taps", type=int, default=40)
+    parser.add_argument("--threads", type=int, default=1, help="of each tap, each with a file of its own")
     parser.add_argument(
         "--rate",
         type=parse_count,
@@ -295,6 +358,8 @@ def options(name: str, description: str | None, commands: Iterable[str]) -> argp
     parser.add_argument("--dir", type=Path, help="for the taps' files, and a local cluster")
     parser.add_argument("--store", type=Path, help="the client file")
     parser.add_argument("--at", type=float, help="when the writing starts, in seconds since 1970")
+    parser.add_argument("--without-noise", action="store_true", help="halves the bytes of the live packets")
+    parser.add_argument("--give-up", type=float, default=GIVE_UP_S, help="seconds to wait for the close")
     parser.add_argument("--of", type=int, default=1, help="how many machines run taps")
     parser.add_argument("--index", type=int, default=0, help="which of those this is")
     return parser

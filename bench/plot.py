@@ -1,4 +1,4 @@
-"""Draw docs/machines.svg from the table under "Against machines" in docs/benchmarks.md.
+"""Draw journal/machines.svg from "Three releases against machines" in journal/earlier-figures.md.
 
 uv run --no-project --with matplotlib python bench/plot.py
 """
@@ -9,12 +9,13 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 import numpy as np
 
-DOCS = Path(__file__).parent.parent / "docs"
+JOURNAL = Path(__file__).parent.parent / "journal"
 CLOSE_TARGET, PACKETS_TARGET = 1.3 + 1.5 / 2.1, 0.6  # The first is for a floor of 2.1 s.
 
 
 def rows() -> list[tuple[str, list[float]]]:
-    section = (DOCS / "benchmarks.md").read_text().split("## Against machines")[1].split("\n## ")[0]
+    page = (JOURNAL / "earlier-figures.md").read_text()
+    section = page.split("### Three releases against machines")[1].split("\n#")[0]
     lines = [line.strip("| ").split(" | ") for line in section.splitlines() if line.startswith("|")]
     return [(where, list(map(float, numbers))) for where, *numbers in lines[2:]]
 
@@ -37,7 +38,7 @@ def main() -> None:
         axes.set_xticks(ticks := [120, 219, 459, 1000], map(str, ticks))
         axes.minorticks_off()
     rate.legend()
-    figure.savefig(DOCS / "machines.svg", metadata={"Date": None, "Creator": None})
+    figure.savefig(JOURNAL / "machines.svg", metadata={"Date": None, "Creator": None})
 
 
 if __name__ == "__main__":

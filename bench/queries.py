@@ -30,9 +30,9 @@ from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.query.host import host
 from hypersum.analysis.query.stats import stats
 from hypersum.analysis.query.top import top
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.build import build
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local

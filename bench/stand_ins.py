@@ -90,7 +90,8 @@ class _ControlNode(Storage):
             Blobs(Path("/nonexistent")), follower := _follower(fleet, me, handlers), fleet.config.settings
         )
         catalog = MemoryCatalog(fleet.network, me.address, fleet.records)
-        self.election = Election(catalog, self, NodePieces(self, None, None), "token", Migration)
+        pieces, is_gone = NodePieces(self, None, None), lambda _: asyncio.sleep(0, False)
+        self.election = Election(catalog, self, pieces, "token", Migration, is_gone)
         handlers |= dict.fromkeys(coordinator.CALLS, self.election.answer)
         handlers |= {messages.GetView: follower.on_get_view, messages.Relay: partial(fleet.relay, me)}
         lists = SettledLists(self)

@@ -12,13 +12,13 @@ from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
-from hypersum.analysis.folder_workers import ParallelFolder
-from hypersum.analysis.job import Job
+from hypersum.analysis.jobs.job import Job
+from hypersum.analysis.jobs.scanning import Scans
 from hypersum.analysis.query.stats import stats
-from hypersum.analysis.scan import Scans
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.sites import perform_here
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.folder_workers import ParallelFolder
+from hypersum.analysis.reader.sites import perform_here
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.matrix.cells import reuse_memory
 from hypersum.store.folder import Folder
 

@@ -19,6 +19,7 @@ from xxhash import xxh3_128
 
 from hypersum.capture import leaves
 from hypersum.capture.carry import Carry
+from hypersum.capture.census import ONLY_PACKETS
 from hypersum.capture.cutting import Cutter
 from hypersum.capture.pieces import count_piece
 from hypersum.capture.threads import ahead, in_order
@@ -73,7 +74,7 @@ def count(way, path, threads):
         )
         windows = ahead(chain.from_iterable(map(cutter.cut, chunks)), 4)
         groups = leaves.leaf_groups(windows)
-        list(spread(partial(leaves.make_leaves, sample_stride=4096), groups))
+        list(spread(partial(leaves.make_leaves, kinds=ONLY_PACKETS, sample_stride=4096), groups))
         return cutter.position.packets
 
 

@@ -27,8 +27,8 @@ from msgspec.structs import replace
 from bench import queries_day as day
 from bench.queries import ask_hypersum, source_of
 from hypersum.analysis.query.top import top
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import stop
 from hypersum.protocol import cutting

@@ -21,9 +21,9 @@ from hypersum.analysis.export import files as export
 from hypersum.analysis.export import parquet as export_parquet
 from hypersum.analysis.export import text as export_text
 from hypersum.analysis.export.workers import batches, on_all_cores
-from hypersum.analysis.selection import Rollup, Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Rollup, Selection
 from hypersum.matrix.cells import reuse_memory
 
 

@@ -23,8 +23,8 @@ from bench import queries_day as day
 from bench.queries import ask_hypersum, source_of
 from hypersum.analysis.export.files import export
 from hypersum.analysis.query.top import top
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.build import build
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local

@@ -13,8 +13,8 @@ from pathlib import Path
 
 SHOW = """
 import sys
-from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.notation import range_text
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.notation import range_text
 from hypersum.errors import HypersumError
 try:
     print(*(range_text(*ends) for ends in list(Addresses.parse(sys.argv[1:], files=True).ranges())[:5]))

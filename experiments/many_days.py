@@ -15,16 +15,17 @@ from itertools import pairwise
 
 import numpy as np
 
-from hypersum.analysis.addresses import ends_of
+from hypersum.analysis.jobs.reductions import Summarize
+from hypersum.analysis.jobs.scan import Recipe
+from hypersum.analysis.jobs.scan_plans import plan_scans
+from hypersum.analysis.jobs.sharing import Sharing
 from hypersum.analysis.lists.reader import entries
 from hypersum.analysis.query.seen import seen
 from hypersum.analysis.query.stats import stats
 from hypersum.analysis.query.top import top
-from hypersum.analysis.reductions import Summarize
-from hypersum.analysis.scan import Recipe
-from hypersum.analysis.scan_plans import choose_nodes, plan_scans
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.addresses import ends_of
+from hypersum.analysis.shared.selection import Selection
 from hypersum.matrix.cells import reuse_memory
 from hypersum.matrix.keys import Section
 from hypersum.plan.manifest import TileEntry
@@ -73,7 +74,7 @@ def one_lead() -> None:
         )
     began_s, team = time.process_time(), dict.fromkeys(map(str, range(TEAM)), 1)
     scans = plan_scans([days], Recipe(Section.SRC4, Summarize()), [(b"\1", b"\2")])
-    load = Counter(nodes[0] for nodes in choose_nodes(scans, str, team, team))
+    load = Counter(run.nodes[0] for _, run in Sharing(str, team, team).runs([scans], is_bounded=True))
     print(
         f"a lead: {time.process_time() - began_s:.2f} CPU s, {len(scans)} scans, {max(load.values())} a node"
     )

@@ -26,7 +26,7 @@ from hypersum.deploy.local_processes import spawn
 from hypersum.node import storage
 from hypersum.plan import tree
 from hypersum.protocol import api
-from hypersum.store.blobs import Draft
+from hypersum.store.drafts import Draft
 from hypersum.tap.sender import Sender
 from hypersum.tap.sending import send
 

@@ -24,8 +24,8 @@ import zstandard
 from msgspec.structs import replace
 
 from hypersum.analysis.query.top import top
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.cli.main import main as command
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local

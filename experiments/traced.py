@@ -24,7 +24,7 @@ from hypersum.cli.main import main
 from hypersum.node import sending, storage, transport
 from hypersum.protocol import messages
 from hypersum.server import node
-from hypersum.store import blob_names, blobs
+from hypersum.store import blob_names, drafts
 from hypersum.work import adding
 
 SAMPLE_S = 0.25
@@ -129,7 +129,7 @@ if __name__ == "__main__":
     trace(
         aiohttp.TCPConnector, "_create_connection", lambda _, request, *rest: (request.url.port,), "connect"
     )
-    trace(blobs.Draft, "commit", lambda draft, name, synced=True: (draft.size, synced))
+    trace(drafts.Draft, "commit", lambda draft, name, synced=True: (draft.size, synced))
     storage.Storage.compute = compute
     for change in os.environ.get("HYPERSUM_SET", "").split():
         module, _, name = change.partition("=")[0].rpartition(".")

@@ -33,6 +33,7 @@ The testers, reviewers and developers that it names were language models.
 | [console-digits](console-digits.md) | A table that is too wide stacks its rows and fields fit their text, since a broken or cut number reads as another |
 | [control-majority](control-majority.md) | A majority of control nodes restarts the catalog after 15 s, so an outage that used to wait for an operator ends in 17 to 19 s |
 | [control-plane](control-plane.md) | The coordinator works in short turns and sends only changes, so at 2,000 simulated nodes it no longer stalls for long enough to be replaced |
+| [coordinator-batches](coordinator-batches.md) | Commits are paced, and a bundle's appends share their blobs, leaves and offer. An append costs the coordinator under half of what it did before those batches. The targets are missed |
 | [coordinator-work](coordinator-work.md) | The coordinator looks only at open days and changed reports, and has a matrix read before its captures go. Workers list and count the settled days, and busy nodes aren't called down |
 | [counting-records](counting-records.md) | Every record of an acknowledged file counts. A whole file is turned away only on exact proof that it is a copy or a merge |
 | [counts-times-and-names](counts-times-and-names.md) | Exported counts are signed, hours are whole times in UTC, and our own names give way to a user's. A reference cycle made a roll-up's memory grow |
@@ -41,12 +42,12 @@ The testers, reviewers and developers that it names were language models.
 | [crowds](crowds.md) | Uploads reach the coordinator in batches, with their pieces packed, so it takes a full day from 954 stand-in senders in a minute where it managed 22 files a second. Bundles cut a tiny file from 36 ms to 7 |
 | [doubtful-records](doubtful-records.md) | A record waits for the next header, and its own checksums settle a doubt. `build` takes about a fifth more CPU |
 | [drill](drill.md) | `drill`, `packets` and windows run as jobs beside the pieces, and pass large results through scratch on the nodes. Nodes plan and lead them, and add up `--tap`. No node takes over another's pieces |
-| [earlier-figures](earlier-figures.md) | The benchmarks of releases up to 0.4.0, with the runs that failed |
+| [earlier-figures](earlier-figures.md) | The benchmarks of releases up to 0.4.0, with the runs that failed, and those of 0.7.0 |
 | [empty-answers](empty-answers.md) | An empty answer for a time that may lack packets ends with status 3, unless its output holds the caveats |
 | [etcd-gate](etcd-gate.md) | A supervisor doubts etcd's disk at every start, since plain etcd lost a write in 4 of 5 trials with an old disk. [control-majority](control-majority.md) has replaced its rule for starting |
 | [etcd-growth](etcd-growth.md) | etcd's files level off by themselves over a year's receipts, so they get no routine defragmenting |
 | [events-and-effects](events-and-effects.md) | The coordinator's shared state is a pure machine that checks each event's assumptions, which closed two races between awaits |
-| [known-issues](known-issues.md) | Every open fault of release 0.8.0, with the rare ones that the README leaves out |
+| [known-issues](known-issues.md) | Every open fault of release 0.10.0, with the rare ones that the README leaves out |
 | [lack-of-room](lack-of-room.md) | A cluster lacks room when its uploads have stopped and no odd machine is the cause. Then the shortest run of oldest days goes that makes room. A file that isn't acknowledged gets room only once it is shown to be new |
 | [trials](trials.md) | Room is made only for a file that a node has read and judged as it would an upload |
 | [evidence](evidence.md) | A blob is deleted, a capture expired and a version committed only on evidence of the present state. A full cluster with a fault waits for an operator |
@@ -55,32 +56,55 @@ The testers, reviewers and developers that it names were language models.
 | [false-catalogs](false-catalogs.md) | An empty catalog serves only once it is founded, one that may be old grants only its status and a restore, and two histories are joined by where they parted |
 | [fault-checks](fault-checks.md) | The promises are checked by a model that shares no code with the product. It lists each bug that this found, with its cause |
 | [changed-tests](changed-tests.md) | An independent review of each change to an existing test, with its verdict |
+| [changed-tests-table](changed-tests-table.md) | The same for the tests that changed with the table. Seven had lost some of their reach, and have it again |
 | [fault-runs](fault-runs.md) | Every run of those checks, with the ones that failed or were void |
+| [release-check](release-check.md) | Before 0.10.0, earlier faults' scripts, an upgrade from 0.9.0, every released format and three ways to install showed no loss or wrong answer |
 | [figures-of-0.5.0](figures-of-0.5.0.md) | The verdict on each target of 0.5.0, its comparison with 0.4.0, and the runs that the benchmarks leave out |
 | [figures-of-0.6.0](figures-of-0.6.0.md) | The benchmarks as 0.6.0 gave them: tiles, formats, live taps, drilling, skew, placement and 1,000 faults |
 | [cost-of-0.6.0](cost-of-0.6.0.md) | Two comparisons with 0.5.0, from before the last fixes |
 | [finding-copies](finding-copies.md) | Records named their first holders, and the roster named each leaver's successors, so repairs changed no record. [placement-groups](placement-groups.md) has replaced it |
 | [format-7](format-7.md) | The design of one table of links, services, taps and hours, beside the unchanged links, and the plan to build it. A generated day takes 60 bytes a cell, and 50 without quiet minutes, where it took 66 |
+| [reading-the-table](reading-the-table.md) | Scans turn the table's rows into links as they decode them, so every reader works on every column. `top` by bytes became a scan, at 26 ns a row |
+| [sharing-scans](sharing-scans.md) | A tile's holders take its scans as they have room, and the decoder sifts rows. In a model of 214 workers that halves most questions, but `top` by bytes still scans the day |
+| [crowds-and-a-close](crowds-and-a-close.md) | Beside other readers, a wide question stands back for a close in every role, and waiting no longer counts as lateness. The gain is not measured at full size |
+| [alerts](alerts.md) | Findings go to chat, mail and syslog through Apprise, each channel from a queue of its own. A flood at a live tap was told after 5 to 11 s |
+| [table-at-scale](table-at-scale.md) | On 219 machines bytes come 4 to 6 s after a close, and 82 s after a backlog. The table's steps double the close straight after a backlog, and the hold costs the backlog a quarter |
+| [table-leaves](table-leaves.md) | The walk notes ports, handshakes and minutes, and piles add four sums in one word |
+| [one-pile](one-pile.md) | Both kinds of leaves come from one pile and two sorts, in smaller blocks, with Huffman frames of our own. What still stands between a packet and its floor |
+| [thinning](thinning.md) | Quiet minutes go when the captures' time is up, and just before the captures do. Only their tiles are written again |
+| [table-credits](table-credits.md) | When a beginning's credit moves, the next step stamps the equal packets of the file that moved it with the new tap |
+| [table-loops](table-loops.md) | The table's block, which has each link once and a strip for each field, and the loops that sort, code and add rows |
+| [table-rounds](table-rounds.md) | The table is added straight after the links, from the upload's leaves. In their own round it made a close's round half as long again |
+| [table-steps](table-steps.md) | The table's steps stand still for a close, and nothing is merged in a backlog. A row costs the same at each level, so what counts is how often it is written |
+| [where-the-time-goes](where-the-time-goes.md) | Each phase of a full day, and of 2,000 nodes, beside its limit. A backlog is busy, a close waits, and slow machines make the tails |
 | [found-by-reading](found-by-reading.md) | Reading the rewritten data path found eleven faults that its tests had missed, five of them in migrating days that had already lost something |
 | [generator](generator.md) | A generated day's truth is a linear checksum and a few planted hosts, so 60 billion packets can be checked from a small report from each machine |
 | [graphblas-and-d4m](graphblas-and-d4m.md) | We take ideas from GraphBLAS and D4M, test against the first and export to both, but run on neither |
 | [guessed-framing](guessed-framing.md) | Where an IP header's place is a guess, it must show two of three signs. No address is now made up in 30,000 test frames |
 | [hand-over](hand-over.md) | A decoder's state passes from piece to piece, so one compressed file is counted on many machines, for 0.4 ms a cut in gzip and 10 ms in zstd |
 | [early-rounds](early-rounds.md) | A close's round starts with the last receipt, shows copies and lists receipts beside its leads, and gathers on twelve nodes of a team |
+| [slow-taps-and-the-chain](slow-taps-and-the-chain.md) | A planned node keeps its shard, a slow tap races a node for its parity, and carries form two chains. A close's slowest upload takes a fifth less in slow motion |
 | [slow-nodes](slow-nodes.md) | Each node times its CPU, disk and link, and work goes round one that is far behind its peers. A close beside one takes 3 to 5 s and not 7 to 10 |
+| [stalling-offers](stalling-offers.md) | One offer deposed every coordinator in turn. Its judging now yields, and a deposed node bears with its successors |
+| [gone-or-starved](gone-or-starved.md) | A standby takes over at once from a coordinator that is gone, a slow one hands over in seconds, and no abandoned lease holds up a sign-off |
+| [waits-of-a-close](waits-of-a-close.md) | Tiles keep their owners and indexes through moves and stalls, and uploads give way to a backlog's rounds on all nodes. It lists what is left |
 | [standing-back](standing-back.md) | Work that can wait pauses from a close's first signs, on a credit that leaves it half of the time |
 | [light-rounds](light-rounds.md) | A small round's cells travel through the leads, in one call for each owner, and tiles that gain nothing aren't asked. Larger tiles gained little, and a round for each file lost |
 | [recipes](recipes.md) | Our own decoders undo the entropy coding before a carry comes, so a file's nodes take turns only for copying and the walk |
 | [hash-or-range](hash-or-range.md) | Matrices are cut into key ranges and not hashed. Hashing balances better, but ranges give exact top lists in milliseconds and not seconds |
 | [host-and-hunt-speed](host-and-hunt-speed.md) | `host` sends one request to each node and spreads its load, which more than halved its time without changing where tiles lie |
-| [hunt-blind](hunt-blind.md) | The first blind test of the new `hunt` failed, on services that move. After three corrections, a second found 46 of 50 incidents, with 1.5 findings on a quiet day |
+| [hunt-blind](hunt-blind.md) | The first blind test of the new `hunt` failed, on services that move. After three corrections, a second found 46 of 50 incidents, with 1.5 findings on a quiet day. The design on the table found 29 of 30, with 0.2, but some of its details were wrong |
 | [hunt-claims](hunt-claims.md) | `hunt` gives a direction only where it holds whoever called, lists the largest hosts when it has no baseline, and a console link pins that baseline |
 | [hunt-history](hunt-history.md) | `hunt` judges each address against its own history, merges an incident's events, and learns from the earlier days what is common |
+| [hunt-on-the-table](hunt-on-the-table.md) | `hunt` makes one profile of each day from the table, and sets a few quantities of each host and link against their history. It replaces the rules of the other entries |
+| [hunt-scans](hunt-scans.md) | A hunt's profile is the same for any tiles, and one native sweep describes all its hosts. In a model of 214 workers a first hunt takes 27 s in place of 64 |
+| [hunt-finished](hunt-finished.md) | `hunt` lists the same for any tiles, wins back 37 of the 45 cases that its redesign lost, and no longer lists 150 false findings a day just after an upgrade |
 | [hunt-rules](hunt-rules.md) | Every threshold of `hunt` in release 0.7.0 |
 | [hunt-speed](hunt-speed.md) | `hunt` reads a week in one native pass and keeps no profile, and a follower only glances at the newest hours |
 | [hunt](hunt.md) | `hunt` judges every row of every hour on the nodes, so it finds scans far too small for a top list |
 | [identity](identity.md) | A capture is identified by its packets, so a converted copy counts once and pieces can be counted apart. That costs 2 to 11 ns a packet |
 | [layout](layout.md) | Where the source's lines are, and why there are 72,000 and not 63,000 |
+| [analysis-layout](analysis-layout.md) | `analysis/` has a reader's half, a node's half and what both share. It also says why 0.10.0 has 93,000 lines and not 82,000 |
 | [lifelike-sites](lifelike-sites.md) | `generate` has a second profile, of offices that reply and keep habits, whose routine imitates each incident |
 | [like-with-like](like-with-like.md) | A `--from` or `--to` outside the selected days is refused, and the sides of a `diff` share no hour and are scaled to one length |
 | [request-threads](request-threads.md) | A client's requests run on reused threads, which ended a livelock of `send` on 240 nodes. A child that is forked during a call raises |
@@ -146,7 +170,11 @@ The testers, reviewers and developers that it names were language models.
 | [sign-off-after-deletion](sign-off-after-deletion.md) | A deleted day counts the files that it took from each tap, and a watcher signs it off once it has sent as many again |
 | [archive](archive.md) | A client copies whole blobs to a folder or a bucket, and the run that has just read a day back is what lets it expire |
 | [archive-home](archive-home.md) | Days expire only into one archive, which the cluster knows by id and place |
+| [retractions](retractions.md) | A retracted file goes by adding its day up again, and the word on it outlasts the day's lives |
+| [many-disks](many-disks.md) | A machine with several disks is one service, with a node for each and one for the catalog |
 | [archive-lives](archive-lives.md) | Readers get the life of a day that the operator's word or its files single out, and are otherwise refused |
+| [reading-through](reading-through.md) | Nodes read expired days from the home archive, and the `archive` run thins and deletes them there by one policy |
+| [one-call](one-call.md) | A node answers a question by running its command in a confined process, with a pass in place of the token |
 | [archive-taps](archive-taps.md) | An archive keeps the dated word on each tap, and a new site takes the latest |
 | [expired-days](expired-days.md) | An expiry keeps the day's record, and one join brings that and an entry together. One rule says which entries stand |
 | [machine-keys](machine-keys.md) | Each machine has a key with its role, and the coordinator signs what workers pass on, so a stolen worker is no admin and can be shut out |
@@ -154,6 +182,7 @@ The testers, reviewers and developers that it names were language models.
 | [moving-on](moving-on.md) | A tap has reached the day of a file's last packet, if that time had come when the file was written |
 | [debts](debts.md) | Each copy of a capture that a watcher sees is owed until as much is acknowledged |
 | [stopped-taps](stopped-taps.md) | A publication notes its unlisted taps, so the next day can name one that has stopped without reading anything |
+| [mirrors](mirrors.md) | A mirror is counted inside one tunnel header, by its operator's word, and each receipt records that |
 | [tap-ledger](tap-ledger.md) | A tap has one ledger, one record for a file and one pure decision, so no watcher guesses whose notes to inherit |
 | [tap-rules](tap-rules.md) | A tap removes a file only on the cluster's fresh word, reads only what a writer has got past, and lets any doubtful file hold a sign-off |
 | [teams](teams.md) | Each worker gathers the leaves of one team, which halved the busiest worker's peers at 1,000 nodes |
@@ -172,10 +201,15 @@ The testers, reviewers and developers that it names were language models.
 | [cost-of-0.8](cost-of-0.8.md) | The fixes of 0.8.0 cost ordinary work no time that shows. It also has a backlog on 240 starved nodes |
 | [cost-of-0.9](cost-of-0.9.md) | The same for the fixes up to 0.9.0, whose times are within the runs' own spread |
 | [weakened-promises](weakened-promises.md) | What became of each caveat and weakened promise of 0.7.0 that has been gone through |
-| [large-site](large-site.md) | 20 billion cells on 256 cores, with 300 live taps and 30 months of days |
+| [large-site](large-site.md) | 300 live taps on 256 cores are counted right, 17 s late at the 99th percentile, since their appends queue at the coordinator. Release 0.7.0 also held 20 billion cells and 30 months of days |
+| [rotation-stalls](rotation-stalls.md) | The files of a rotation are asked about together before their removal. It also has where the large site's ages and close went |
+| [two-thousand-nodes](two-thousand-nodes.md) | A gatherer's hours stay together in a long round. Balancing them by a few samples had multiplied the calls |
 | [many-leaves](many-leaves.md) | A round of many small leaves is a long one, and senders keep their places in the queue for leases |
 | [thousand-machines](thousand-machines.md) | What separate machines showed of the close, the backlog, faults and questions |
+| [ci-time](ci-time.md) | Simulations run beside the other tests, and the longest tests start first |
+| [flaky-tests](flaky-tests.md) | Why tests failed by chance, and how pauses of single processes were used to find more |
 | [unreadable-paths](unreadable-paths.md) | Our own questions about paths raise when they can't tell, and CI runs the quick tests on the newest Python, where they found two more faults |
 | [empty-disks](empty-disks.md) | An empty folder replaces a known disk only on the operator's word, which lies on that disk and holds once. It also has why `health` was briefly ok after a replacement |
 | [readers-and-uploads](readers-and-uploads.md) | Readers ask for less, get pages and share half of the coordinator's time, so 30 of them delay an upload by 0.2 s and not 42 |
 | [stated-drops](stated-drops.md) | Drops that captures state become a caveat, told once and as a bound. It also has the notes on offloading and on fragmented tunnels |
+| [following-the-manual](following-the-manual.md) | A model set up a site from the manual alone. Every count was right, and seven gaps in the pages were mended |

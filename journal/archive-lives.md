@@ -37,14 +37,14 @@ They were weighed by reasoning, and against the histories in `tests/site/`. Only
 - `archive --choose` writes verdicts too. It needs no cluster, and is what every refusal names.
 - Of several lives that stand, readers get one only if it has every file of the others, and no deletion of it can lie in their past. At first that looked only at a life's own number. Then a new cluster that took a replacement back, as life 0, let the deleted day win again, so its origin counts too. So does the other life's: a deleted day that came back from a stale archive had the highest number, and won.
 
-A command that publishes a smaller version on purpose need only call `Versions.discard` before it does. `test_a_smaller_version_of_the_same_life_stands_if_it_names_what_it_replaces` shows the archive's half of that.
+`retract` needs none of this, since its manifest [says what it lacks](retractions.md#archives).
 
 ## Costs, and what is left
 
 - Where lives really differ, readers were answered with a caveat and are now refused until somebody chooses. `days` lists such a day with version 0, a caveat and no number of packets. At first it said 0 packets, which a script would have added up.
-- Until the first run after the replacement, an archive serves the deleted day. A deletion with no replacement never reaches it: to delete old days for room must stay safe.
+- It is a premise that an archive knows only what a run has told it: until the first run after the replacement, and for good if the site is lost before that, no program that reads it can know that the day was deleted. A deletion with no replacement never reaches it: to delete old days for room must stay safe. `archive --withdraw` is the word for that.
 - An operator who deletes a day for room, and then runs `publish` on a late file of it, has replaced it. The run says so, and `--choose` undoes it.
-- A loss that no audit has found yet counts as none.
+- A loss that no audit has found yet counts as none. One that had just been mended used to count still, which left readers refused, so a deletion now waits for the audit.
 - The catalog has one more key for each archived day, of 16 bytes a version, and at most 64 versions.
 
 ## Earlier releases

@@ -5,7 +5,7 @@ They had to become as lasting as packets, while a close took at most a tenth lon
 
 ## Where they are counted
 
-`experiments/bytes_in_upload.py` runs three ways: no bytes, a second pass, and counting in the upload. In the last two, rounds of their own add the leaves.
+`experiments/bytes_in_upload.py`, which commit ee06403b has, runs three ways: no bytes, a second pass, and counting in the upload. In the last two, rounds of their own add the leaves.
 
 One tap's two files, about 10 million packets, went to six nodes on three cores of a busy machine. Each is a single run, and the first two rows of `lifelike` show noise of over a tenth.
 Seconds count from the start of `send`, with the nodes' CPU seconds in brackets.

@@ -319,7 +319,7 @@ A second reader checked these, and the tests that changed with passes.
 | --- | --- |
 | `test_days_that_free_nothing...` waits for garbage to go before it sizes its disks | As strict. Its limit and assertion stand, and it fails if days expire one at a time |
 | `test_uploads_get_the_room_of_added_copies...` asked for 12 files in place of 14, and as many as with no added copies | Looser, and that comparison failed for two of six seeds. It asks for 14 again, on the 545 kB disks that it had when it passed. It fails if added copies stay |
-| `simulation/test_measures.py` fails passes in `Pass.run`, and finds tiles by a manifest's new name | As strict. Every pass still fails, and the same tiles are lost |
+| `simulation/test_table_steps.py` fails passes in `Pass.run`, and finds tiles by a manifest's new name | As strict. Every pass still fails, and the same tiles are lost |
 | `matrix/fuzz.py` and `test_tile.py` cover services too, and C232's expected failure is gone | Stricter |
 
 Fifteen files had fitted, and 13 did now. One was lost because the first files fell more evenly, so that disks sized by the fullest shrank to 520 kB.
@@ -595,5 +595,79 @@ Only 36 were run: P1 to P8 and P10 to P19, P301 to P308, J301, C301 to C306 and 
 | `tests/kept/test_threads.py` declared its writers | Weaker. The folder's test now runs with and without |
 | `bench/rough_taps.py` sent no beginning that left a file only a copy | Weaker, since it changed the workload. That is undone, and [the truth is mended](counting-records.md#a-rough-day-on-200-nodes) |
 | fc47959f: the test of deleted days, and the simulation's judge | As strict, and stricter |
-| fc47959f: the model in `support/client/contract.py` | Stricter on strays and shared beginnings. Weaker in one case, which is open: after A, the file A + sorted(A + B) was a merge, and now counts A twice. The guard's `_goes_on_from` probably does the same |
+| fc47959f: the model in `support/client/contract.py` | Stricter on strays and shared beginnings. Weaker in one case: after A, the file A + sorted(A + B) was a merge, and then counted A twice, as it did in the guard. Both [now refuse it](counting-records.md#what-operators-mistakes-then-showed), and the scenes have such a family |
 | `faults/wire.py` crashed on `send --json` of a copy, which prints no acknowledgement. It now records that as it does the command's refusals | Not yet read by a second reader |
+
+## The fault tests and simulations, from b86cec88 on
+
+A second reader, who wrote none of the changes, read `tests/faults`, `tests/simulation`, `tests/support/simulation` and `tests/site/test_day_life.py`. No seed or time limit was eased. Changes of names, and new cases, are left out.
+
+| Change | Verdict |
+| --- | --- |
+| The simulation's judge compares the table | Stricter in its columns. But it passed over a whole table that had no root, and believed its `after`, where the old judge had compared whatever it found. Both are now checked |
+| It lets a thinned table's quiet minute be short | Weaker than it had to be: with fewer packets, any bytes, opens and accepts passed. Each sum must now be within the true one |
+| It lets a file that another day counts fill a deleted day beside its source | The old judge was wrong, and the excuse is that of `guard._is_held_elsewhere`. The file was judged when it came to that other day, and a restore's judge has no such excuse |
+| `test_day_life.py`: a take-back may be refused for a retraction | Weaker: after any retraction every take-back might be refused, and one might bring the file back. Unless the site has gone back, a refusal now needs a retraction since that copy, and no retracted file may return |
+| Its new step | Each seed draws another history. That is a new workload, with as many steps |
+| `test_a_crowd_has_at_most_two_hundred_offers…` | As strict for offers of full size, and it now has four batches at once. The product's bound is in bytes, so nothing limits small offers to 200 any more |
+| `test_a_step_gives_way_again_once_its_reader_has_gone` | Its workload changed from a busy node to a coordinator that stands back, and with the old one it fails. The promise changed: [a step no longer waits for a pause in a node's work](table-rounds.md). Its times and assertions are the same |
+| "No pass begins in a backlog", the compaction across a pass, the sizes of steps, and the four tests that went | They follow that same change of design. Each new test has exact expectations, and `test_a_holder_that_fails…` waits 10 s where it waited 60 |
+| `filling` in `test_table_steps.py` | The file comes after 30 of its 35 s. A reader's limits are the same |
+| A step that a power loss ends need not be cancelled | Right, since it now runs on the machine that died. The table must still be whole in 20 s |
+| `test_lost_pages_are_reported` has two pages | Right: a day has two manifests |
+| `Live.append`, `probes.py`, `flows.py`, `questions.py`, `lifetimes.py` | Stricter. The truth of packets and bytes is the same. `Lifetime` draws one of three questions where it had two, so a seed's timing differs |
+| `ask_once` of a node that has yet to start, `test_few_copies.py`, `MemoryBlobs.put_all` | As strict. No simulation runs the real `put_all`, so its order of syncs is left to `tests/store` and the runs with power losses |
+
+That reader changed these tests. Only the second has had a second reading.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| The run `site`, seed 9101 | Its nodes' disks were first copied before they had run. So an "old disk" in the first episode was a blank folder without the operator's word, and its node rightly waited until the run was given up | A blank copy is dropped, and the first episode takes a real one. The draws are the same |
+| `test_one_workers_proof_of_a_lost_commit_halts_the_cluster` | It kept the first label that had changed, which may be a late save of a commit that the catalog still has. Of 24 schedules, the one that didn't halt had commit 24 beside a catalog at 25. All 23 with a later commit halted | It keeps the first label that has a later commit |
+| The simulation's judge, on a refusal "a copy outside" a deleted day (`live` 10 at an earlier commit) | It wanted all of the file in the other. The refusal claims that only for the days that weren't deleted, [as documented](../docs/captures.md#copies-and-merges). The file had one packet before midnight, in a beginning of 50 that it shared | Such a refusal is due only if its days were deleted, and the named file has all the rest |
+| The same judge, on a short part (`drafts` 93002) | The source crossed midnight, and after a deletion another tap had sent it to one day. A file of under 100 packets is compared only with its own tap's, so the part's 20 packets counted again, as documented | A short file must be turned away only if its own tap has the source in each of its days. The plants of a copy that counts and of a false refusal are still noticed |
+
+A further reader agrees with the second of these. On the schedule that had failed, the kept label went from commit 22 to 25 beside a catalog at 25, so nothing was lost and nothing had to halt. But the change asked the cluster a question first, which moved the schedule, and a blob of the journal was still chosen for being new. The test now reads the catalog's last commit from its store, and chooses a blob by its commit too. It passes on that very schedule and on 40 seeds for each sign, and all three cases fail if proofs are ignored.
+
+### Changed tests: a table that two histories share
+
+`test_appends_that_the_old_catalog_has_compacted_and_let_go…` never ended on some schedules, such as seed 2 at d5e95d17. The day's table falls due 20 s after its snapshot, which is about when the histories part. If its step came first, two of its three copies could lie on the four nodes that then stay away for good. The deletion of the captures rightly waited for those, and the test asked for ever.
+
+The set-up now settles which comes first, and tries both: the table is whole before the four nodes start, or no step begins until the histories have parted. The seed, files, waits and assertions are the same.
+
+`test_a_lost_older_version_does_not_stop_housekeeping_for_ever` is unchanged. It failed from 224b259e to 6c569324, while even tiny days were thinned. The snapshot that a thinning replaces stays for its readers for `keep_snapshots_s`, which is 120 s, and the test waits 60. With thinning forced, it went after 118 to 120 s on all 18 seeds, so housekeeping had not stopped. Without, 172 seeds end within 12 s.
+
+## The last changes for 0.10.0
+
+A reader who wrote none of them went through every change to an existing test since 9359717f, and some earlier ones that had had no second reading. No limit, seed or workload of a fault test was eased.
+
+### Narrower, for a reason
+
+| Test | What it no longer shows | Why it stands |
+| --- | --- | --- |
+| A large file's count of compressions | That real nodes keep it under 1.2 for each frame | A late node has frames made again, so that count depended on speed. The same bound now holds on virtual time, for three speeds. The real nodes still show the cells, the memory and that nothing is read ahead |
+| `kept/test_lost_sums.py` | A read that begins while the node is only quiet | It met that case by chance, and the product then waits as long as the test's limit. The limit and the assertions are the same |
+| The scan of every port, from [the table's mends](changed-tests-table.md) | The old limit of 4 bytes a packet | The product misses it. It is a strict expected failure, beside a case that holds today's 6.5 |
+| The model in `records/world.py` | A table that lags, since it gains one after each round | Without a table it compacted nothing. A test of its own holds that a run waits for the table |
+| `test_captures_expire_during_a_long_move` | That the move begins within 60 simulated seconds | That wait only sets the scene. The 120 s for the expiry are the same |
+
+### As strict, or stricter
+
+| Test | Verdict |
+| --- | --- |
+| The judge's `is_outlived` | As strict: the new words are those of the one error that the old word matched. As before, it goes by the words alone, which a lost blob has too |
+| The seeded draws of `tests/faults` | As strict. The distributions are the same, and every run now draws what its seed says |
+| `faults/readers.py` also ignores the warning of packets that may count twice | As strict. No warning fails a run, and the judge compares the cells |
+| `faults/fleet.py` | Stricter. It gained a revocation and a deletion within bundles, and reads for the judge. The last deletion still has to succeed, and must now leave no receipt |
+| `console_minutes` | A new check, of each tap's packets in each minute. It compares no bytes, and would miss a row that came twice |
+| `test_few_copies.py` | As strict: it reads what a real `Commits` has staged, with the same bound. The test of a credit is new |
+| The 36 files of `test_shapes.py` | Stricter. The 18 no longer made the four levels that it demands, and every cell is still compared |
+| The other mends of the table's tests | Each keeps its old case, or its old number of trials, beside the new. The restore's test lets a manifest gain a table in one case, and demands equality in the other |
+| The tests of aging | As strict. They sign off the later days, as the rule now asks, and the same days must go. The clock's test gains stray days and a jumped date |
+| Hunt's tests | Stricter, since most expected failures must now pass. Two expect another exact answer: a slow sweep's 68 peers include its 20 old ones, and a crowd of 150 is a flood beside its transfers |
+| `ops/test_local.py`, `ops/test_many_disks.py`, `placement/site.py`, and those that follow a moved or deleted name | No assertion changed |
+
+### What the reading of the source found
+
+- **A loss.** A run of `archive` took its new entry away after any failure to confirm it, a timeout too. A second run could meanwhile have let the day expire into that entry. Now only a finding takes it away. It still could if a third run, of another site, is deleting that day just then.
+- **A refusal.** A drill by service, opens or accepts failed if a late file replaced its version before the table came. So did any drill or `--tap` on a day with expired captures. They now read the later version.

@@ -70,10 +70,11 @@ Each of these counted packets twice, and was found with `build`, `editcap`, `mer
 
 | Steps | Counted, of 2,000 | Cause | Now |
 | --- | --- | --- | --- |
-| A filter that first drops packet 300, and then its source. Or one thread's file, and then its merge with a later thread | 3,698 for the filter | The shared beginning was no part of the upload, so it lacked some of the other's records | The whole upload is searched. A file that it merely goes on from is passed over |
+| A filter that first drops packet 300, and then its source. Or one thread's file, and then its merge with a later thread | 3,698 for the filter | The shared beginning was no part of the upload, so it lacked some of the other's records | The whole upload is searched, unless it begins with all of the other |
 | A slice over midnight, `delete` of one day, and then the source | The slice twice in the other day | A file with a missing day was passed over | What is left is read, and its marks stand for the rest |
 | The source, `delete` of one day, the slice, and the source again | 2,600 | The slice had new records, and the source was no copy | The slice is refused if it is a copy outside the days that the source has lost |
 | A slice of a file's stray run, as of a quiet link's night, in either order | The slice twice, and **no note** | Strays crossed nothing | A file's time can cross a run of the other's strays. Two runs of strays still can't, since all of a recorder's files may have the same fillers |
+| A file A, and then A followed by a sorted merge of A and B, as from `mergecap -a` | A twice | The first row's fix passed over any file that the upload begins with, though what it added had all of that file | The upload's rest is searched. By the contract the shared beginning counts once, and the rest is judged as a file |
 | The source of an expired file that had been sent twice as it grew | The file twice | Both receipts had one mark, which was then sought twice | Marks are a set |
 
 For the third row, reading the source's own bytes in the deleted day would be exact, but a followed file's appends go with their day. So a real overlap whose records before midnight are all the other's is refused too, until the day is filled again.
@@ -135,3 +136,9 @@ Each asserted the old rule, and was replaced by one that holds the same workload
 | `test_a_deleted_days_packets_prove_no_copy...`, and the exemption for deleted days in `tests/simulation/judge.py` | A slice over midnight counted whole after one of its source's days was deleted, and so twice in the other | It is refused, a slice within the deleted day still counts, and the judge exempts nothing |
 
 The tests of the matching went with it, as did the scripts of P624, P731, P732, T428, H504 and H701.
+
+## A file that fills a day again
+
+Whether a file has the 100 packets that make it meet other taps' files went by what it adds. So a source with 50 packets in a deleted day met only its own tap's, and 40 packets of another tap's slice counted twice there (`sets` 93059). What its other days count of it now goes into that size too.
+
+The guard took a deleted day to have a file again once it had any part of it, such as the first 15 records that a follower sends afresh. So a sound file was refused as a merge for having the 15 that were left of 200 (`bundles` 10 at b686d64c), and a slice over midnight counted twice in the other day. Now a day lacks a file until its receipts reach as far as each upload that had packets there. Appends that lay wholly in the deleted day leave no such trace, so if a followed file's appends part exactly at midnight, any part of it still stands for all.

@@ -1,6 +1,6 @@
-# The benchmarks of releases up to 0.4.0
+# The benchmarks of releases up to 0.4.0, and of 0.7.0
 
-These are the figures as they stood at release 0.4.0, commit `ded6683`, with the runs that failed. "This release" and "now" mean 0.4.0, and the commands ran at that commit.
+[Those of 0.7.0](#the-figures-of-070) are at the end. The rest are the figures as they stood at release 0.4.0, commit `ded6683`, with the runs that failed. "This release" and "now" mean 0.4.0, and the commands ran at that commit.
 [docs/benchmarks.md](../docs/benchmarks.md) has the current figures.
 
 | Hardware | What it is |
@@ -318,3 +318,134 @@ The last two rows ran the same `build` commands directly, on processors without 
 | `publish` | 0.93 (0.98) | 0.64 (0.67) |
 
 On one machine, sending and publishing the day takes about as long as in 0.4.0. Reading commands take 0.04 to 0.2 s longer, and sending a file each from 200 taps takes 1.9 times as long. The outputs of `host`, `hunt` and the Parquet export were not compared.
+
+## The figures of 0.7.0
+
+These were last measured on release 0.7.0, and the targets are those of the time. "This release" and "now" mean 0.7.0, and a miss is in **bold**.
+
+### The large site
+
+`python -m bench.large_site` ran once (`b551a197`) on 256 separate nodes, which had 913 small days. It filled a day with 20 billion cells from 25 billion packets, and 300 listed taps then sent 11.6 million packets a second for four minutes.
+That is the rate of a trillion a day, so the rest of such a day is a *projection*. Every tile of the large day was right. [The journal](large-site.md) has the conditions, and a first try with unlisted taps, which stalled.
+
+| | Target | Measured |
+| --- | --- | --- |
+| From the backlog's first file until all were added up | | 13 minutes |
+| The oldest packet that `--so-far` lacked, near the end | 10 s | **56 to 78 s** |
+| Close under `send --watch` | 5 s | **42 s** |
+| Share of a core under the live taps: the median worker; the coordinator | | 0.30; 0.57 |
+| A worker's peak memory, in MiB: in the backlog; under the live taps | 1,024 | 985; **1,105** |
+| `stats`, `top -n 1000`, a column, `host` and a row | | 0.45 to 1.06 s |
+| `stats` of a /3 | | 31 s |
+| `seen` of one address over that day and 89 small ones | 10 s | 3.2 s |
+| `top` over that day and 29 small ones | 10 s | **Stopped after 37 s** |
+
+Of the commands, only `stats`, the row and the column had their answers checked.
+
+### Three releases against machines
+
+![Close time over the floor, and throughput, against nodes](machines.svg)
+
+These rows give the closes of equal files, and the backlogs that the nodes sent themselves, each with 40 taps. The runs had different machines. The rows of 445 and 459 nodes had a full day, and the others their share. `bench/plot.py` draws the table.
+
+| Release | Nodes | Floor, s | Median close, s | Worst, s | Million packets a second for each node |
+| --- | --- | --- | --- | --- | --- |
+| 0.7.0 | 219 | 1.9 | 4.7 | 5.0 | 0.39 |
+| 0.7.0 | 459 | 2.1 | 6.9 | 8.3 | 0.28 |
+| 0.6.0 | 445 | 2.5 | 9.0 | 12.2 | 0.36 |
+| 0.5.0 | 120 | 2.8 | 7.8 | 8.5 | 0.32 |
+
+### Against 0.6.0 on one machine
+
+Commits `596a757` and `d49e5a2` ran in turn, three times each, on a 32-core machine of their own. Times are in seconds with start-up, as median (worst). Every answer was right.
+
+`python -m bench.day local --nodes 9 --taps 3 --seed 5 --packets-each 8e6 --backlog-from nodes --steps "start backlog publish wait:10 close:equal close:equal close:late wait:3 ask"`:
+
+| | 0.6.0 | Now |
+| --- | --- | --- |
+| The backlog | 5.20 (7.77) | 4.59 (4.78) |
+| Its publication | 1.22 (2.29) | 1.53 (1.55) |
+| A close, of six | 2.57 (4.85) | 2.40 (4.59) |
+| Of that, after the last acknowledgement | 0.48 (0.59) | 0.56 (0.62) |
+| A close of 2,000 packets a tap, straight after those | 0.59 (0.72) | 0.92 (1.03) |
+| A row | 0.29 (0.35) | 0.39 (0.55) |
+| `top -n 1000` | 0.43 (0.57) | 0.47 (0.53) |
+| `host` | 0.33 (0.39) | 0.39 (0.43) |
+| `hunt`, with no earlier day | 12.6 (14.8) | 2.68 (2.88) |
+| `build` of 20 million packets on four cores, now with bytes and services | 1.97 (1.98) | 3.46 (3.51) |
+
+This day is small, so the index saves little. This release's nodes were also counting bytes during the later steps.
+
+### Many cells for each core
+
+A full day on 40 cores is 50 million cells for each. `python -m bench.dense` times such a share, in single runs of three closes on a busy machine, with the data in memory ([method](tile-index.md#real-nodes)).
+
+| Nodes × cores | Million cells | Seconds from the last acknowledgement to answers (target 1) | With a scanner or a flood |
+| --- | --- | --- | --- |
+| 1 × 1, on 0.6.0, which scans for the top 1,000 | 52 | 3.2 to 3.7 | 3.8 to 4.2 |
+| 1 × 1 | 52 | 0.75 to 0.97 | 0.87 to 1.14 |
+| 1 × 4, IPv4 only | 82 | 0.35 to 0.38 | 0.39 to 0.64 |
+| 3 × 1, with three copies | 32 | 0.50 | 0.57 to 0.71 |
+
+For the 82 million cells, DuckDB took 3.5 to 4.1 s on the same cores, and ClickHouse 8.0 to 10.8. The target is a tenth of the better one's time.
+A late file's CPU grows **2.5 times** as the day grows tenfold, against a target of 2.
+
+### Live taps
+
+Two real watchers sent 135,000 packets a second to a one-core node whose day had nearly 80 million cells, on a busy machine ([method](tile-index.md#live-taps-on-a-dense-day)).
+A packet's *age* runs until `--so-far` has it. Neither run checked its cells, and the target is for an hour.
+
+| Seconds run | Age, s (target 10 at the 99th percentile) | Close, s (target 5) | The node's share of its core |
+| --- | --- | --- | --- |
+| 300 | 8.8, and 10.5 at worst | 3.1 | About 0.5 |
+| 348, on a later commit | 7.7 at worst | Not reached | 0.53 |
+
+`python -m bench.following` gives the most that one `send --watch` follows, on a busy machine ([every run](fast-taps.md)).
+
+| Files, and the watcher's cores | Sent to | Target, million packets a second | Measured |
+| --- | --- | --- | --- |
+| 1 on 4 | Six nodes on the same cores | 2 | 2.7 |
+| 16 on 16 | Stand-ins for nodes | 10 | **6.1 to 7.3** |
+
+### One upload
+
+`python -m bench.chain` sends one file to six one-core nodes on a busy machine ([method](recipes.md#results)). Every run is given, in seconds until the acknowledgement.
+
+| File | Target, 1.3 × floor + 0.3 | Measured | 0.6.0 | The nodes' CPU seconds |
+| --- | --- | --- | --- | --- |
+| 250 MB of zstd | 0.70, 0.77 | **0.94, 0.81** | 1.23, 1.23 | 1.63, 1.76 |
+| 250 MB of gzip | 0.70, 0.83 | **0.92, 0.93** | 1.59, 1.64 | 2.24, 2.30 |
+| 1.6 GB of zstd | 2.94 | 2.83 | 5.21 | 8.8 |
+| The same packets in gzip | 3.46 | 3.43 | 7.72 | 15.2 |
+
+`python -m experiments.far_link` puts the tap 80 ms away, on 200 Mbit/s with 0.5% lost each way. About 245 MB took 13.8 to 15.3 s in three runs, beside floors of 11.7 to 13.2 s ([method](far-taps.md)).
+
+### Questions against peers
+
+`python -m bench.questions` asks a folder of 30 million cells from a running process, on four cores of a busy machine. DuckDB reads sorted Parquet. These are the median (worst) milliseconds of nine ([method](question-tree.md)).
+
+| | hypersum | DuckDB | ClickHouse |
+| --- | --- | --- | --- |
+| A row | 4.8 (6) | 7.6 (38) | 4.5 (6) |
+| A column | 3.8 (5) | 5.7 (8) | 4.3 (89) |
+| `host` | 18.7 (27) | 54 (88) | 17.6 (33) |
+| The scanner's `host` | 56 (78) | 75 (120) | 50 (65) |
+| `top -n 1000` | 7.8 (115) | 217 (226) | 138 (162) |
+| `stats` of a /3 | 143 (154) | 325 (413) | 237 (292) |
+| `stats` of 5,000 addresses | 388 (457) | 991 (1,141) | 832 (1,137) |
+| `seen` of 5,000 addresses | 379 (507) | 400 (509) | 497 (727) |
+| `top` of six hours | 64 (79) | 561 (616) | 387 (485) |
+| `top` of new links | 206 (248) | 741 (869) | 490 (694) |
+
+`python -m experiments.many_days` asks one core's share of many full days. `top` of 30 days takes 1.0 CPU-seconds, `stats` 2.1, and `seen` of 90 days 0.2. On a full cluster that *projects* to 3 to 9 s, against a target of 10.
+
+### The control plane
+
+`python -m bench.control_plane --nodes 2000 --files 2880 --taps 400 --days 1825` runs the real coordinator against simulated nodes, without TLS or HTTP, and with only 500 blobs in each old day.
+These are single runs on a busy machine ([method](coordinator-work.md)).
+
+| The coordinator | Target | Measured |
+| --- | --- | --- |
+| Its share of a core: idle; in a backlog | 0.10; 0.30 | 0.06 to 0.09; **0.90** |
+| From a takeover to the first acknowledgement | 5 s | 2.6 s |
+| Its CPU from a takeover to the first repair | | 7.5 s |

@@ -41,8 +41,8 @@ We considered asking for the word whenever any other disk takes a known one's pl
 
 ## What remains
 
-- A node with both a new id and a new address passes for an added one.
-- An older copy of the data under the mount point passes for an old disk.
+- It is a premise that a node first joins under this release with its disk mounted: until then it has no [seat](#the-mount-in-the-catalog), so no program can tell its disk from a bare folder that holds a `new-disk` file or older data.
+- An older copy has the disk's label. If its node starts within 2.5 s of the disk's last echo, it can take one copy of an upload before it is found down. The audit at the next start makes that copy again.
 - While 0.4.0's catalog is still being migrated, a node that the new catalog doesn't list yet isn't checked.
 - The tests move folders, which changes the inode as a mount does. No real systemd has run the unit.
 
@@ -73,4 +73,21 @@ A node that has just died is still called well until it is found down, which tak
 ## A dated word, which was undone
 
 A `new-disk` file that is written before mounting stays under the mount, and lets the node join on the bare folder when its disk is next unmounted. Commit 6c947ba3 dated the word, so that it replaced only an older disk.
-It failed four simulated cases, and was undone. Two, in `test_membership.py`, probably failed because every simulated word had one date. The cause of the two in `test_early_rounds.py` was not traced. It also rested on clocks, and left the hidden file valid in a restore. Naming the replaced disk in the word is untried.
+It failed eight simulated cases, and was undone. Two, in `test_membership.py`, probably failed because every simulated word had one date. The cause of the others, two of them in `test_early_rounds.py`, was not traced. It also rested on clocks, and left the hidden file valid in a restore.
+
+## The mount in the catalog
+
+Three losses were left: that hidden word, an older copy under the mount point, and a node with a new id and a new address. In the first two the bare folder holds something that passes for a disk. So no file in the folder can settle them.
+
+| Option | Verdict |
+| --- | --- |
+| The word names the disk that it replaces | It ends only the first. And a word that was given before mounting lets the waiting node serve on the bare folder, which then is an older copy |
+| A word counts only if it appears while the node waits | The same, and no disk could be prepared before its node starts |
+| The file system's id in the catalog | It changes with every replaced or copied disk, which would need a word again |
+| The machine's id in the catalog, for the third | Containers lack one, and cloned machines share one |
+| **The catalog keeps how each folder was mounted** | Chosen. It needs no word and no clock, and ends all three |
+
+A *seat* is a node's folder, how far below its mount point that lies, and its path within its file system. The last tells a container's volume from the host's bare folder. An unmount changes that path and leaves the folder deeper, and such a node doesn't serve. At first only the depths were kept, so a node that had run under systemd, which binds its folder onto itself, was refused when it was started by hand. One that the cluster doesn't know is compared with every silent node.
+The join, the election and the restore apply that, and so does the node's first heartbeat, since an older copy is sent the disk's. The only way round is another `--dir`, which can't be left lying about.
+
+The cost is a wait for a machine that has no mount where its forerunner, or a silent node, had one. Its log names both remedies.

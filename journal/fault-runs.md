@@ -698,3 +698,87 @@ They made **2,085 faults.** Of those, 1,920 were the kills, stops, pauses and cu
 Four runs of d28f02f4, seeds 800 to 803, had made 374 faults with no wrong answer. Two of them had such a slow `delete --captures`.
 
 `bench.restarts` passed on 240 nodes at 215159e3, on 16 cores: the backlog ended in 158 s with three kills, and all 4,348,668 cells were right.
+
+## The recorded check of 0.10.0
+
+A tester who had written none of the product compared the manual with [promises.md](../tests/faults/promises.md). Under faults, nothing tried a tap's ledger, a machine with several disks, or the retraction of a followed file.
+The table was compared only as its answers came, so no error could be planted in its record. `spools` and its judge, and `shelves`, were added for those. Each run had a new seed and ran once, with its disks in memory.
+
+| Product | Run | Faults | Recovery: median, worst | Outcome |
+| --- | --- | --- | --- | --- |
+| 9359717f | `fleet`, 9101 | 8 | 47 s, 98 s | Passed, but one reader gave up on the table after ten minutes |
+| 9359717f | `recoveries`, 9103 | 8 | Over 180 s | **Failed,** and given up |
+| 9359717f | `site`, 9102 | 8 | | Void: stopped unjudged after 17 minutes, to free its cores |
+| fb8e8def | `stormy_spools`, 9201; `shelves`, 9202 | 48; 32 | 22 s, 25 s; 15 s, 18 s | **Failed:** the load had made a gap |
+| cf37aa2c | `clients --fleet --archive s3://…`, 9500, on six network namespaces | 16 | | **Failed:** the judge, and a wait of 63 s |
+| bba1b7bf | `stormy_spools`, 9311 | 48 | 22 s, 33 s | Passed |
+| bba1b7bf | `shelves`, 9321 | 34 | 17 s, 23 s | Passed |
+| bba1b7bf | `dark_spools`, 9312 | 7, with 4 power losses | 25 s, 35 s | Passed |
+| bba1b7bf | `restored_spools`, 9322 | 10 | 6 s, 11 s | Passed |
+| bba1b7bf | `storms`, 9313 | 32 | 47 s, 49 s | Passed |
+| bba1b7bf | `fleet`, 9331 | 6 | 29 s, 52 s | Passed |
+
+No run showed a wrong answer or a loss. The runs that passed have only 145 faults, and `site`, `recoveries` and `mixed` have no pass on this release here. Two more runs were stopped in their first seconds.
+Four trials of the new clients came before seed 9201. Two were stopped, and two failed since a pcapng copy had other wire lengths than its source, and so rightly counted again.
+
+### The failures
+
+- **9103:** one probe of the disks took 173 s, and ended in a timeout. It began just after two more clusters were started, so that five shared six cores. Overload is the likely cause, and wasn't proven. What it had read was right, but five days were never read back.
+- **9201 and 9202:** readers were told of a gap in a tap whose files were all there. The load had given that tap over three hours of overlaps, and by the manual it then has two writers, of which one is mostly missing. The overlaps now take two hours, and the judge's rule is unchanged.
+- **9500, the judge:** five reads outlived their version, which the judge allows by the error's words. 3bf49969 had changed those. The short runs of `make test-slow` could have failed so too.
+- **9500, the wait:** no read of cells ended for 63 s, from a kill of all six machines until after a zone's outage. The limit is 60 s, and is unchanged. Acknowledgements never stopped for over 13 s.
+  With no fault in force, reads took up to 75 s too. This load asks for a publication all the time, wide reads wait for those, and its six cores were saturated. That this is the cause is inferred.
+
+### What the new clients found
+
+| Fault | State |
+| --- | --- |
+| `retract --tap` on a day without its captures took 75 s even on an idle cluster, since its own work gave way to it | Mended in a58151b1 |
+| `drill` by service and tap failed 8 times of 45 on a day that was gaining versions, where `export --table` went on to a later one | Open when this was written |
+| A watcher that is restarted after its tap's last file of the next day signs off five minutes later, and doesn't say why | Meant so, since a wrong clock may have dated that file. The load now restarts it before that file |
+| After a retraction, one step counted 2,060 appends again, and no other day's table moved meanwhile. That took 532 s in seed 9101, on two overloaded cores | Open. In seed 9500, a step of 1,443 took 15 s |
+
+### Planted errors
+
+`falsify` planted 36 errors in the records of seeds 9311, 9321 and 9313. The judge first missed one: with an overlap's frames left out, a table looked as if the earlier file were still arriving. It now knows that this file was whole by then, and finds all 36.
+No error was planted in a run with several disks. Given three copies on two such machines by hand, the check of the disks objects.
+
+### On separate machines
+
+**The question.** Do the promises of release 0.10.0 hold under real partitions, and under power cuts that drop unsynced writes and leave connections open? One machine can only imitate those.
+Six machines in three zones, and one for the clients, are the fewest that have workers, several disks and a zone to lose.
+
+It ran once at `ad31eea8`, with seed 9500, and **passed.** Each machine had two cores, and two of them had several disks. The load was `clients --fleet --archive s3://…` for 450 s.
+The faults were ten power cuts, three of them of all six machines, and one of those during a recovery. There were five partitions: of a control node, of a zone, one way, three ways, and of the clients from a zone.
+A zone was also paused, one machine lost a tenth of its packets, two came back with old disks together, and two with empty ones. Each pair held a control node.
+
+| | Count | Longest gap |
+| --- | --- | --- |
+| Acknowledgements of the judged files | 1,148 | 13.8 s |
+| Versions seen | 161 | 24.1 s |
+| Reads | 232 | 28.0 s |
+
+There were also 5,172 appends, and 55 reads of the table and its minutes. No node logged a traceback. Nobody read the disks, so their redundancy is the cluster's own account.
+`falsify` planted 33 errors in this record, and the judge found all. The other three need a run with revoked tokens and deleted blobs.
+
+### After the last fixes
+
+The check was repeated on four cores for each run. Two faults of the product were mended meanwhile: [a race with a mount](flaky-tests.md#the-last-runs), before `ca0e6d9e`, and the tracebacks below.
+
+| Product | Run | Faults | Recovery: median, worst | Outcome |
+| --- | --- | --- | --- | --- |
+| b068ddd5 | `stormy_spools`, 9611; `dark_spools`, 9612; `restored_spools`, 9622 | 64; 12; 15 | 5 to 13 s, 23 s | Passed |
+| b068ddd5 | `storms`, 9613; `mixed`, 9623; `fleet`, 9631; `stormy_site`, 9641 | 64; 10; 11; 48 | 9 to 14 s, 31 s | Passed |
+| b068ddd5 | `recoveries`, 9632 | 6 | | **Failed:** the check crashed |
+| b068ddd5 | `shelves`, 9621 | 68 | 7 s, 12 s | **Failed:** tracebacks |
+| ca0e6d9e | `recoveries`, 9632; `stormy_spools`, 9711; `dark_spools`, 9712; `storms`, 9713; `mixed`, 9723 | 18; 64; 10; 64; 11 | 7 to 18 s, 24 s | Passed |
+| ca0e6d9e | `shelves`, 9721 | 64 | 9 s, 15 s | **Failed:** tracebacks |
+| 7383767e | `shelves`, 9621, 9721 and 9821 | 20; 32; 32 | 25 to 32 s, 45 s | Passed |
+
+No run showed a wrong answer or a loss, and `falsify` found all 36 errors that it planted in the first runs' records.
+
+- **9632:** the check filled a disk that was empty by giving its tmpfs the size 0, which means no limit, and could then not resize it. It now gives one page. A second reader found that stricter.
+- **9621 and 9721:** a node whose disk was unmounted ended as it should, but went on taking requests while its loop was closed, and logged a traceback for each. It now stops serving first. No quick test holds that.
+  The three runs after that fix had 17 unmounts. They made half as many faults and recovered more slowly. Seed 9621 was already slower before its first fault, so we put that down to the tests that ran beside them, which is inferred.
+
+Only `shelves` was repeated after that last fix, which changes nothing but how a failing node ends.

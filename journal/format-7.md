@@ -1,6 +1,6 @@
 # Format 7: one table, made in the upload
 
-This is a design, and the plan to build it. [docs/formats.md](../docs/formats.md) describes what exists.
+This is the design, and the plan by which it was built. [docs/formats.md](../docs/formats.md) describes what exists, and [table-loops](table-loops.md), [table-rounds](table-rounds.md) and [table-credits](table-credits.md) say where that differs.
 
 **The problem.** A second reading of every capture, the *pass*, makes a day's bytes and services. On 219 nodes they came 8.4 minutes after the publication.
 They have no tap, no minute and no sign of who called, and services have no hour. A service is the lower port, so one real server got 477 of its 16,724 packets.
@@ -56,14 +56,14 @@ One limit stays: if a caller uses a port under 1024 to reach a high one, only th
 
 ### Taps
 
-**A tap's number means something only beside its table's manifest,** whose `tap_names` lists the names from number 1 on. A round appends new names in the order of the receipts, and a rebuild starts afresh. An upload from a day's 65,536th tap is refused.
+**A tap's number means something only beside its table's manifest,** whose `tap_names` lists the names from number 1 on. A round appends new names in the order of the receipts, and a rebuild starts afresh. A day of more than 65,535 taps keeps its links, and its table says so in `lacks`.
 
 A leaf has tap 0, since its receipt doesn't exist yet. The first task that reads it *stamps* it, by setting the tap's bits in every key, which keeps their order. Its `Input` carries the number. Sums have been stamped already, and get none.
 To slice a leaf, clear the low bound's bits from the tap down, and clip after stamping.
 
 So restores, archives and other clusters need no agreement, and readers compare days by name. A number in the catalog could be given twice after a restore, and a hash of the name could collide.
 
-`credited_to` moves under 100 packets to another tap after they have been added. It now keeps the first tap in `Receipt.sent_by`, and rows stay with that one, also in a rebuild. `--tap` can then differ from the manifest's `taps` by those packets.
+`credited_to` moves under 100 packets to another tap after they have been added. The table's rows [follow it](table-credits.md). `Receipt.sent_by` keeps the first tap.
 
 ### The check against receipts
 
@@ -82,18 +82,10 @@ So an error in any value or any field shows, and `Sums` keeps its shape. `agree`
 
 ### Leaves, tiles, additions and summaries
 
-A piece gives two leaves for each hour: today's, and one of `Kind.TABLE = 3` with sections 9 to 16. That takes the place of `Piece.measures`. It is kept until the table has it, and a lost one is counted again.
+A piece gives two leaves for each hour: today's, and one of `Kind.TABLE = 3` with sections 9 to 16. That is listed in `Piece.table`. It is kept until the table has it, and a lost one is counted again.
 
-A tile of the table has version 2. Its header and index are as in version 1, and so is the interleaving of additions. A block is:
-
-| Bytes | Field |
-| --- | --- |
-| 4 | The size of the next field |
-| | A block of version 1, with the keys and the packets |
-| | Three *strips*: bytes, opens and accepts |
-
-A strip is the size of its bits and the size of its frame, 4 bytes each, and then those two. The zstd frame has a byte for each row, which is the value's width from 0 to 64. The bits have each value without its leading 1, lowest bit first, padded to a byte. If both sizes are 0, every value is 0.
-A reader may skip strips that it doesn't need. A writer may leave a leaf's frames uncompressed, which zstd allows.
+A tile of the table has version 2. Its header and index are as in version 1, and so is the interleaving of additions. A block has each link once, and a *strip* for each field and value.
+[docs/formats.md](../docs/formats.md#blocks-of-the-table) defines it, and [table-loops.md](table-loops.md) says why it differs from the strips that are measured below. A reader may skip the values that it doesn't need.
 
 The table has **no indexes and no top lists.** Its summaries have only rows, packets and fingerprint, which each tile's entry repeats, as for services today. So a tile gains rows without being read. Links keep their indexes and summaries.
 
@@ -115,9 +107,10 @@ class Table(Struct, frozen=True, omit_defaults=True):
     cutoff: int = 0  # up to this one.
     without: tuple[str, ...] = ()  # Thinned away: "quiet minutes", "minutes", "hours".
     lacks: str = ""  # Why it can get no further.
+    spent: int = 0  # It was begun again, so the receipts up to this one are read from their captures.
 ```
 
-`cutoff` may lag behind the snapshot's. So the table can be added in the publication's own commit, or straight after it from the same leaves, and comparing the two needs no change of format.
+`cutoff` may lag behind the snapshot's. The table is added straight after the links, which [beat adding it in their round](table-rounds.md).
 A round compacts only appends that lie wholly after `after` and within `cutoff`. That replaces `Manifest.reach`.
 
 One function says what a day lacks, from `table` and `measured`. A question that needs such a column is refused, and the message names the column and `rebuild`.
@@ -128,28 +121,27 @@ One function says what a day lacks, from `table` and `measured`. A question that
 | --- | --- |
 | Published, with `measured` | Nothing is rewritten. A reader presents its old matrices as rows: bytes by hour, or services by day. It lacks taps, minutes, opens, accepts and services by hour, and its services are lower ports |
 | Published before 0.7.0, or built with `--packets-only` | It has only links |
-| Still filling, or its pass is unfinished, and all its captures are kept | It is rebuilt once, unasked, as for an old counting rule. That drops `measured` and gives it the whole table |
-| It gains a file but can't be rebuilt, or that rebuild is called off | `measured` stays as it is, and the table starts `after` its cutoff. Receipts without prints are counted again, and listed with them. Readers add both, and offer only the columns that both have. If an older compaction lies across `after`, the table says so in `lacks` |
+| Still filling, or its pass is unfinished, and all its captures are kept | Its table starts from nothing, and reads those captures once more. The links and the version stay. `measured` goes once the table has caught up with it. The same holds for a kept day that gains a file |
+| The same, but some of its captures have expired or are lost | `measured` stays as it is, and the table starts `after` its cutoff. Receipts without prints are counted again, and the step is checked against that count. Readers add both, and offer only the columns that both have. If an older compaction lies across `after`, the table says so in `lacks` |
 
 Old leaves of links stay valid, so no day's packets depend on any of this. `rebuild` gives a kept day every column.
 
 ### Thinning
 
-Thinning writes a new table for the same version, and in an archive a new entry. The old blobs go only once that has been checked. Beyond quiet minutes, nothing is thinned by default.
+Thinning writes a new table for the same version, and in an archive a new entry. The old blobs go only once that has been checked. It records in `thinned`, for each tap, by how much each checked sum fell, so tiles plus `thinned` still equal the receipts.
+Only quiet minutes are [thinned](thinning.md). The format has two more words, which nothing writes yet:
 
 | Word | Effect |
 | --- | --- |
 | `minutes` | Sections 14 to 16 go |
 | `hours` | Each row's hour becomes 24, and equal keys are added. The links' hourly periods go too, under a new manifest |
 
-The job must find the rows' four totals unchanged. It records in `thinned`, for each tap, by how much each checked sum fell, so tiles plus `thinned` still equal the receipts.
-
 ### Room for other work
 
 | For | Field |
 | --- | --- |
-| `retract` | A retracted receipt keeps its number and adds nothing. `Manifest.retracted` lists `[number, tap, name, packets, time]`, and the day's record has the same, for restores. `--file` adds the day up again from kept captures. `--tap` needs none: it drops that tap's rows, and sums the rest into links. Its name stays in `tap_names` |
-| A mirror | `Tap.mirror` and `Segment.mirror` name the header inside which packets are counted, or are empty. A recount follows the segment, and the carry holds the setting |
+| `retract` | A retracted receipt keeps its number and adds nothing. `Manifest.retracted` lists the files, and the catalog has [a key for each](retractions.md). The day is added up again from kept captures. `--tap` needs none: it drops that tap's rows, and sums the rest into links. Its name stays in `tap_names` |
+| A mirror | `Tap.mirror` and the census's `mirror` say whether packets are counted inside their tunnel. A recount follows the segment, and the carry holds the setting: see [mirrors](mirrors.md) |
 | A batch of appends | One key, `receipts/<day>/<first number>`, holds consecutive receipts and their summed leaves. Snapshots list them singly, as today. A leaf of the table is only ever of one tap, so a batch sums those for each tap |
 
 ### Versions
@@ -242,7 +234,7 @@ An earlier prototype hung services beneath each link in one tile, and took 33 to
 
 - A question about one hour's bytes or services scans the whole day's rows in its range of addresses.
 - `top` by bytes becomes a scan, since no top lists of bytes are stored.
-- Backbone has 1.1 stored rows for each packet, of which 0.4 are minutes. At the floor above, coding and adding them takes about 75 ns a packet (projected). **So `build`'s target of speed is at risk.** The loops for keys of two words have no vector form yet, and are the first thing to tune.
+- Backbone has 1.1 stored rows for each packet, of which 0.4 are minutes. At the floor above, coding and adding them takes about 75 ns a packet (projected). **So `build`'s target of speed is at risk.** [table-loops.md](table-loops.md) has what tuning then reached.
 
 ## The plan
 
@@ -283,22 +275,23 @@ def tap_names(known: Sequence[str], new: Iterable[Receipt]) -> tuple[str, ...]: 
 def check(day: str, manifest: Manifest, receipts: Iterable[Receipt]) -> None: ...
 def lacking(manifest: Manifest) -> dict[str, str]: ...  # Each missing column, and why.
 
-# work/table.py. It calls `Round.add_leaves`, beside the links or after them.
-async def add_table(round_: Round, base: Table, new: Gathered, workers, lead) -> Table: ...
+# work/table.py. It calls `Round.add_leaves`, after the links.
+class Step:
+    async def run(self) -> Table: ...
 
-# analysis/scan.py. `Recipe.rows` replaces `Recipe.service`, and every reduction then works on `links_of`.
+# analysis/row_choice.py. Each day's tiles come with one, and every reduction then works on `links_of`.
 class RowChoice(Struct):
-    column: str
-    services: tuple[int, ...] = ()
-    taps: tuple[tuple[int, ...], ...] = ()  # For each layer, since days number them differently.
+    columns: tuple[str, ...]
+    service: int | None = None
+    taps: tuple[tuple[int, int], ...] | None = None  # Each stored number, and the answer's.
     hours: tuple[int, ...] = ()
 
-# analysis/table.py. The export, the Arrow stream and `hunt` use these. Only this file knows `measured`.
+# analysis/table.py. The export, the Arrow stream and `hunt` use these. Only analysis/measured.py knows `measured`.
 def rows(view: View, by: Collection[str]) -> Iterator[Cells]: ...
 def minutes(view: View, *, of: Literal["tap", "dst"]) -> Iterator[Cells]: ...
 ```
 
-A link can span two scans. Its sum is finished where they meet, as `Edge` does for rolled-up rows, before any threshold or ranking.
+A link can span tiles. Scans of links are cut only between links, so each has its whole sum before any threshold or ranking: see [reading-the-table](reading-the-table.md).
 
 ### Steps
 

@@ -8,11 +8,12 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | Too few packets | A salvage lacks a sound file's packets that release 0.8.0 or 0.9.0 counted with a lost one. It says so | [H701](bugs/H701.md) |
 | A miscount of a few cells, with a right total | A restore applies only part of an overlap that 0.9.0 recorded, and its two writers had those packets in different orders. This was reasoned, and not seen | [counting-records](counting-records.md#stored-holes) |
 | A loss | Under a file server that leaves no sign, `--remove-sent` removes a silent writer's file when a second writer begins. That needs a tap whose closed files have never been seen to grow, a second writer that begins within a second, a day's silence, or a nearly full spool | [J303](bugs/J303.md) |
-| A loss | Two clusters' watchers share a spool, and the one with `--remove-sent` is the first to start after the upgrade. Or their client files have one path, as in two containers, and the other is stopped | [tap-ledger](tap-ledger.md) |
-| A loss | A node whose disk is unmounted returns under both a new id and a new address, or has an older copy of its data under the mount point. Or `cluster new-disk` was once run there before mounting, and its file still lies under the mount | [empty-disks](empty-disks.md) |
-| A wrong answer | An archive serves a deleted day until the first run after its replacement. It also does if the site is lost before that run, and a new one sends fewer files. A wrong day with no replacement can't be withdrawn. An archive of release 0.9.0 or earlier lists a tap that was retired after its last day | [archive-lives](archive-lives.md) |
+| A lost copy | A node whose disk is unmounted has not yet joined under this release, and has a `new-disk` file or older data under its mount point. Or such data starts within 2.5 s of the disk's last echo | [empty-disks](empty-disks.md) |
+| A wrong answer | A file was retracted and that was undone, while another history served that never heard of either. After a restore the file counts | [retractions](retractions.md) |
+| A loss | A run of the archive is killed just after writing a day's entry, while another site removes that day. The entry then lacks its blobs until `--check` or the day's expiry. With a third run at once, a day can lose the entry that it has just expired into. Both were reasoned, and not seen | [reading-through](reading-through.md) |
+| A wrong answer | An archive serves a deleted day until the first run after its replacement. It also does if the site is lost before that run, and a new one sends fewer files. An archive of release 0.9.0 or earlier lists a tap that was retired after its last day | [archive-lives](archive-lives.md) |
 | A missing caveat | A tap's watchers are on several hosts, or have several state folders. An open file that was never seen to grow comes back shorter, or one is lost within 3 s of its watcher's death. One of a tap's watchers is stopped while it can't read its folder | [tap-ledger](tap-ledger.md#what-is-left) |
-| A double count | A file begins with a counted one, and goes on with a merge that has that one again. This was seen in the model of the rule | [changed-tests](changed-tests.md#the-last-readings) |
+| A double count | A followed file's appends part exactly at midnight, one of its days is deleted and only partly sent again, and then a slice comes. This was reasoned, and not seen. A slice of under 100 packets counts again if another tap has refilled one day of its source | [counting-records](counting-records.md), [changed-tests](changed-tests.md) |
 | A missing note | A snapped or redated copy counts twice by the rule, but nobody is told if it is of stray hours, or of a file that release 0.8.0 or 0.9.0 had matched | [counting-records](counting-records.md) |
 | A missing caveat | A file of a few packets spans the time of a lost one, as a narrow filter of it does | [file-spans](file-spans.md) |
 | A missing caveat | In a `build` folder, a tap is in one day and not in the next | [stopped-taps](stopped-taps.md#what-is-left) |
@@ -20,17 +21,21 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | A missing caveat | No scan ever saw a lost file, and its neighbours are quiet | [J304](bugs/J304.md) |
 | A missing caveat | A site goes back to between two withdrawals of one tap under 0.7.0, and a slow clock dated the archive's entry before the sign-off between them | [O421](bugs/O421.md) |
 | A refusal that can cost a day a file | A source comes after its slice, as in a `build` where it is compressed and so is the smaller on disk. A file lacks a deleted day, and another is a copy of it in the day that is left. The last records of a followed file are just those of another interface of its tap, with equal stamps | [counting-records](counting-records.md#the-old-bugs) |
-| A misleading finding | `hunt` goes by who sent packets, and not by who called. With no earlier day, an even flood or scan that fills the whole capture raises no alert | [hunt-claims](hunt-claims.md) |
-| A missing finding | A large tap is quiet while a smaller host behind another tap is down. A note counts such silences | [R704](bugs/R704.md) |
-| A missing finding | A sweep hides a burst if its host has large new links in another hour, and a fast scanner hides 100 or more of its callers | [R605](bugs/R605.md), [R622](bugs/R622.md) |
-| A misleading finding | A flood whose victim answers with over ten times the packets is listed as transfers | [J307](bugs/J307.md) |
-| A misleading finding | A flood returns on the next day, and its victim's even replies are listed as beacons | [R705](bugs/R705.md) |
+| A misleading finding | On a day without the table `hunt` goes by who sent packets, and says so. [R605](bugs/R605.md), [R622](bugs/R622.md), [R704](bugs/R704.md), [R705](bugs/R705.md) and [J307](bugs/J307.md) have ended only on days with it. A laptop's busy day can be a `scan`, and its absence a `change`. A flood's sources and bytes include its victim's ordinary traffic | [hunt-on-the-table](hunt-on-the-table.md), [hunt-blind](hunt-blind.md) |
+| A missing finding | `hunt` misses or mistakes some small and spread-out incidents that 0.9.0 got right, and found 42 of an office network's 48 where that found 47. Fifteen cases are expected failures, with their reasons in `tests/support/analysis/misses.py`. A first day's seventh incident is cut, with a note. For three days after an upgrade it finds no port scans, guessing, new services or short floods, and says so. `--follow` reports scans only in its whole hunts | [hunt-finished](hunt-finished.md) |
+| A misleading finding | `hunt` judges a single link with over four million rows in a day in parts | [hunt-finished](hunt-finished.md) |
+| A missing finding | `hunt` compares only the 4,096 largest hosts or links of each sort. It misses scans that add up over days or that a /24 shares thinly, floods of a few hundred packets, and a beacon every ten minutes where browsing makes steady links. It found 4 of 11 short public scans and malware samples | [hunt-on-the-table](hunt-on-the-table.md), [hunt-blind](hunt-blind.md) |
 | Too much access | Until it is revoked, a stolen worker can read data, miscount, and have published captures go early by filling disks. It can halt the cluster with a key that has never followed a catalog of 0.8.0, or with a second stolen machine | [J309](bugs/J309.md), [machine-keys](machine-keys.md) |
 | Too much access | A key that no catalog of 0.8.0 has seen is dated ahead of both the cluster's clock and the caller's | [O313](bugs/O313.md) |
 | Too much access | A node whose pause a hypervisor hides from every clock may take a revoked token for a minute | [D10](bugs/D10.md) |
 | A wait | A wrong time falls in a real day that has expired. The file counts in its other days, but isn't acknowledged | [P303](bugs/P303.md) |
-| Overload | With 20 or more nodes on a core, a cluster crawls and may change its coordinator. No run of 2,000 nodes has reached its close since release 0.6.0, and none has been tried with this one | [J17](bugs/J17.md) |
-| Overload | With several nodes to a core, a zone that returns with old disks may not be seen to be whole within 180 s, and a filling day's bytes and services can take two or three minutes | [J312](bugs/J312.md) |
+| Overload | With 20 or more nodes on a core, a cluster crawls and may change its coordinator. On 2,000 nodes a close straight after a backlog took 57 s, and three sound nodes were called down. Its cause has been changed since, and that has not been run | [J17](bugs/J17.md), [two-thousand-nodes](two-thousand-nodes.md), [where-the-time-goes](where-the-time-goes.md) |
+| Overload | One step that stops every coordinator of a cluster of under five for over about 10 s (projected) would depose each in turn. None is known | [stalling-offers](stalling-offers.md) |
+| A wait | A close that finds a long round running waits up to 180 s for a holder that sends heartbeats but answers no worker. In a backlog on 454 machines about 30 holders were silent for over 30 s, for no known cause | [table-steps](table-steps.md) |
+| A wait | After a retraction, one step counts all the day's uncompacted appends again, and no other day's table moves meanwhile. That took 15 s, and 532 s on overloaded cores | [fault-runs](fault-runs.md#the-recorded-check-of-0100) |
+| A wait | When live taps fill the disks, their appends can't be compacted either. In the large site `--so-far` stood still for 86 s, until the cluster had freed the room | [large-site](large-site.md) |
+| A wait | A read of a tap's recounted sums that begins after their node has paused, and before it is called down, waits 30 s | [flaky-tests](flaky-tests.md) |
+| Overload | With several nodes to a core, a zone that returns with old disks may not be seen to be whole within 180 s, and the table's delay there hasn't been measured | [J312](bugs/J312.md) |
 | A wait | A watcher can't read its old notes at the upgrade, or an unreadable file that is no capture leaves its folder. Those days need `send --done`. A file that is a copy for a second cluster is never removed | [tap-ledger](tap-ledger.md) |
 | A wait | A cluster of three with a node off can't migrate from 0.4.0 | [O24](bugs/O24.md) |
 | A wait | A restore drops a sign-off that followed a withdrawal, if 0.5.0 had served from both the lost catalog and the old one. An open file of under 100 packets is sent up to five minutes late | [O48](bugs/O48.md), [T72](bugs/T72.md) |
@@ -38,27 +43,64 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | A wait | With a bad link between two control nodes, a restart of the third stops the cluster for 60 s | [H703](bugs/H703.md) |
 | A wait | On uneven disks, `archive --from` may begin a day that doesn't fit, and holds the small disks full for 120 s | [O706](bugs/O706.md) |
 | A wait | A full cluster has lost a node, and the copies that one node must gain of one day's matrices don't fit in its reserve, which grows with them up to 15% of the disk. It refuses uploads until it gets more room | [C162](bugs/C162.md) |
-| A wait | Disks were full before the oldest day was published, and its bytes need more than the reserve. Uploads are refused until there is more room | [J316](bugs/J316.md) |
+| A wait | Disks were full before the oldest day was published, and its table needs more than the reserve. Uploads are refused until there is more room | [J316](bugs/J316.md) |
 | A wait | A file that may be a copy or a merge comes by `PUT` to a node that can't hold it. No room is made for it, as it is for `send` | [J450](bugs/J450.md) |
-| An early expiry | While data moves apart over machines on nearly full disks, a published day's captures can go one small file sooner than they would have | [C801](bugs/C801.md) |
+| A wait | A sender dies within 3 s before its coordinator, and holds up another sender's sign-off for 10 s. A watcher doesn't offer again a copy that was turned away for a file since retracted, though `send` does | [gone-or-starved](gone-or-starved.md), [retractions](retractions.md) |
+| A refusal | A file is sent again under the other `--mirror` setting while the cluster lacks one of its copies | [mirrors](mirrors.md) |
+| A wait | Under `--until-archived`, a tap that is away for over a day after a day is archived keeps that day's files, if it has expired. A watcher that never removes a file keeps its day from expiring | [tap-ledger](tap-ledger.md) |
+| An early expiry | While data moves apart on nearly full disks, a longer journal can make a capture go one small file sooner. Its test is projected to fail for one schedule in 20 | [C801](bugs/C801.md) |
 | A needless halt | In a cluster that can serve without workers, such as one of three nodes, a lagging control node and one with an old disk can restart without the third, so that a restore is needed. After a power cut, a restore can ask for `--without` though every disk is sound | [J4](bugs/J4.md), [J26](bugs/J26.md) |
 | A needless note or gap | A writer is further out of order across a rotation than within either file. A followed file that is replayed goes on after an empty hour | [file-spans](file-spans.md) |
 | A false alarm | A sound node was once reported on a busy machine | [K3](bugs/K3.md) |
 | A false alarm | A node that is being stopped logs a traceback for a request that it has cancelled. It was seen once, and has no test | [fault-runs](fault-runs.md#the-recorded-check-of-release-090) |
 | A crash | A simulation once crashed in a library. That could not be repeated, so it has no test | [J25](bugs/J25.md) |
-| Slowness | A whole file of an unlisted tap is looked up against every tap of its time, which costs the coordinator 27 ms beside 300 such taps | [counting-records](counting-records.md#how-the-guard-works) |
+| Slowness | A whole file of an unlisted tap is looked up against every tap of its time, which costs the coordinator tens of milliseconds beside 300 such taps | [counting-records](counting-records.md#how-the-guard-works) |
 | Slowness | The coordinator is nearly saturated at 2,000 simulated nodes | [J19](bugs/J19.md) |
-| Slowness | A close straight after a day's backlog takes 22 s. Small late files cause far larger writes. With 300 live taps and one-core control nodes, `--so-far` was over a minute old, and the close took 42 s | [large-site](large-site.md), [thousand-machines](thousand-machines.md), [J28](bugs/J28.md), [J31](bugs/J31.md) |
-| Slowness | `hunt` took 29 s on a full day without earlier days. A node that turns slow just as a close begins can make it take 25 s | [hunt-speed](hunt-speed.md), [slow-nodes](slow-nodes.md) |
+| Slowness | A full day's backlog took 3.7 times its limit, and its bytes came 153 s later. Closes take 2.4 to 3.3 times their floor. On 219 nodes one straight after a backlog took 18 s, and one beside 30 analysts 11. A day that is published straight after a backlog keeps about seven layers in a tile (modelled), and nothing merges them later | [where-the-time-goes](where-the-time-goes.md), [table-steps](table-steps.md) |
+| Slowness | A wide question over archived days reads every link, so 30 days of the large site would take minutes (projected) | [reading-through](reading-through.md) |
+| Slowness | Small late files cause far larger writes. With 300 live taps, appends queue at the coordinator, so `--so-far` was 17 s old at the 99th percentile, and the close took 23 s | [large-site](large-site.md), [thousand-machines](thousand-machines.md), [J28](bugs/J28.md), [J31](bugs/J31.md) |
+| Slowness | `hunt` took 24 s on 219 nodes without earlier days, and a first hunt scans all eight days. A coordinator's slow link or disk makes a close take 10 or 7 s | [hunt-speed](hunt-speed.md), [gone-or-starved](gone-or-starved.md) |
+| Slowness | `top` by bytes, and a wide question about one tap or one hour's bytes, scan the table. `top --by src-bytes` takes 2.7 times as long as in 0.9.0 | [sharing-scans](sharing-scans.md) |
+| Slowness | `build` is 1.5 to 1.7 times as fast as the best peer with the same sums, and a packet costs the nodes 900 to 1,050 ns, over half of it in requests and moving bytes. A lone tiny file costs them 35 to 60 ms. A rebuild reads the captures a second time for the table | [one-pile](one-pile.md), [slow-taps-and-the-chain](slow-taps-and-the-chain.md) |
+| Slowness | An append costs the coordinator 0.45 to 0.5 ms, and a file 2.8 ms on a busy machine. It keeps 5 kB for each append until that is compacted, which came to 1.7 GB with 300 taps. With three, the nodes' memory still grew by up to 0.5 MiB a minute after an hour | [coordinator-batches](coordinator-batches.md) |
 
 ## Small faults
 
 These have no file of their own.
 
-- With all control disks unmounted, `health` advises a restore, and not mounting them. The restore then refuses and names them.
 - The last packet of a followed file isn't in `--so-far` while the link is silent, if it ends in zeros.
-- One answer can speak of both "2 of its 2 writers" and "its one writer", since gaps go by the files and overlaps by `--writers`.
-- `export --group FILE --out FILE` overwrites its own list. `hypersum.read` refuses a CSV with the group `NA`.
-- `cluster restore` and `delete` count receipts as captures, also those with no packets. `status --windows` doesn't say what such a receipt is.
 - If an archived day's blobs are removed and its entry stays, only a run with `--check` or its expiry notices. `archive --to` takes an address that names a life, and a day can then expire as one that was set aside.
-- `tap units` doesn't check that the client file is for that tap.
+- If every copy of a table's tile is lost, `hunt` fails until the day is rebuilt.
+- On a thinned day, a prefix with one quiet host has no minutes, and a late file can't make a quiet host busy. Readers are told.
+- A machine whose disks are all unmounted at its first start admits one folder on the system's disk.
+- `test_lost_leaves.py` hung once, and `test_a_day_of_0_6_0_gains_them…` failed once, each on a busy machine. Neither could be repeated. [Another test's stray signal](flaky-tests.md) may have done both.
+- `tap units` can't check that an earlier release's client file is for that tap.
+- A list by service names a row with two high ports by the lower, which can be the client's. `--service` itself finds it.
+- `export --table` of a day of releases 0.7.0 to 0.9.0 has either its services or its hours.
+- A late file's quiet minutes stay in a day that has been thinned, and an archive keeps the fuller table's blobs.
+- `verify` checks only the packets of a table that has receipts from before this release, until the day is rebuilt.
+- A new coordinator shows a watcher only from its next report. Only `taps` says that a tap's day has both mirror settings.
+- `--until-archived` doesn't wait for a file's stray days, and each tap on one disk takes half of the room by itself.
+- On a day whose captures have expired, `retract --tap` is refused for the seconds in which a late file's table is owed.
+- `health` doesn't name two disks that have swapped their mount points, nor say that a server which is down to one disk takes no uploads. A new disk in the place of a drained one needs `cluster new-disk`.
+- The dashboards have never been opened in Grafana. Only their queries were checked, and the one for traffic needs the Infinity plugin.
+- A thinned day can't be taken back, and `hunt` refuses one as an earlier day. Days of earlier releases aren't thinned. A new cluster neither reads nor ages a lost site's days unless it takes them back, and a new home doesn't age those that the old one had.
+- While a bucket is silent, `days` takes 30 s, and its readers can delay other questions.
+- Only `/v1/ask` is logged: a `read` token's own commands are still planned by the client. `rates` has no service by minute, and takes no epoch milliseconds.
+- `delete --give-up` needs the day's live taps stopped. A retracted append's bytes stay until its batch is compacted or expires.
+- `hunt`'s least sizes apply to the sum over taps. Sweeps, new services and silences have no start minute. `--follow` reports a quiet tap while a past day's taps arrive in turn, and a channel that refuses one finding for good holds up its later ones.
+- `test_day_life.py` accepts `retract`'s refusal of a file "from an archive" without knowing that it came from one, and takes the product's word for whether a life was replaced.
+- A sound node's count of a highly compressible file's first piece is overtaken, which stores it twice and costs up to 3 s.
+- A publication that a rebuild replaces before its table is added never gets one. The table's steps go on merging while a reader waits.
+- A watcher may compress a large plain file twice, if its link is several times slower than its cores or a node is late with parity.
+- At a rotation, a watcher's appends wait behind up to four questions to the coordinator ([rotation-stalls](rotation-stalls.md)).
+- A watcher reads every process's descriptors for each new open file. Beside 1,500 processes, that held up a rotation of 16 files for 5 to 10 s.
+- A restarted watcher can sign a day off five minutes late, and doesn't say why. It says that a silent link's new file "may be written in place".
+- A capture program that is started without the manual's filter records the tap's own uploads, and the watcher doesn't warn of it.
+- For about 3 s after a whole site restarts, `status` can show a sound node as an `empty disk`. After `cluster new-disk`, a node logs nothing to say that it has joined.
+- `cluster wait` takes a node's address, and waits out its time for a machine's name.
+- A file that went as appends and is then sent whole gives its published day a new version with the same counts.
+- Where hypersum was installed from wheels, a missing extra's message speaks of a folder that isn't there.
+- On Python 3.14, `hypersum --version` into a closed pipe prints "Exception ignored". Its test and one in `test_many_files.py` fail there, and CI runs those only on the system's Python.
+- A crowd of oversized request heads once grew a node by 89 MiB on busy cores, and so failed its test's limit of 80 ([flaky-tests](flaky-tests.md#the-last-runs)).
+- A disk that is mounted over a control node in the instant when that sets its etcd folder aside can have its own set aside. This was reasoned, and not seen.

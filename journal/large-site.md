@@ -1,6 +1,50 @@
 # The large site
 
-## The questions
+## Release 0.10.0
+
+**The question.** With 300 live taps of 16 threads at 11.6 million packets a second, how old is `--so-far`, how long is the close, and what limits each?
+One machine bears 16 such taps at most, and can't show a round that waits for the slowest of 64 workers. The smallest cluster that answers it has the site's 256 cores, three control nodes and 120 cores for the taps.
+
+It ran twice at `6ec1cf9e`, on the same 98 machines of four cores: three control nodes, 64 workers, 30 for the taps and one to watch. Files rotated every five minutes, `keep_snapshots_s` was 30, and the day began empty.
+The writers were never over 0.6 s late in the first run, and a watcher took at most 0.14 of a core. No node was called down, and the coordinator never changed.
+
+| | Target | Packets of the usual size | With the uncounted fields cleared |
+| --- | --- | --- | --- |
+| Ten minutes' packets; cells | | 6.96 billion; 304 million | The same |
+| Every tile against the truth | | **Not checked** | Right |
+| A packet's age: median | | 7.2 to 8.9 s, in each of the first eight minutes | 8.5 s |
+| The same: 99th percentile; most | 10 s | 12.6 to 18.6 s in those minutes; 198 s | **16.9 s;** 94 s |
+| The close | 5 s | **156 s,** on full disks | **23 s** |
+| A round: median; most | | 1.3; 9.9 s | 1.3; 3.9 s |
+| Appends and other receipts a second | 1,600 | About 1,150 until the disks filled | 1,110 |
+| The coordinator's share of a core | 0.5 | 0.66 to 0.82 | **0.67 to 0.88** |
+| Its memory | | 2,107 MiB | 1,685 MiB, and nearly level from the sixth minute |
+
+**The first run filled the disks.** We had projected 17 GB on the fullest worker. The three that we looked at reached their limit of 19.5 GB in the eighth or ninth minute, and fell to 14 or 15 once their appends had been compacted.
+Appends were refused, compaction was refused too, and `--so-far` stood still for 86 s. The cluster freed the room by itself, and closed the day. We wiped it for the second run before we saw that it had closed, so its tiles were never checked. Its count of cells is that of the second run.
+
+### Where the second run's time went
+
+**The limit** is about 3 s for the median packet, which waits half of a 3 s interval and one round, and about 2 s for a close, which is one append and one round. Those are sums of measured steps with no queue, so they are projections.
+
+| Seconds after the end of writing | Half of the taps | 90% | Last | Why the last were last |
+| --- | --- | --- | --- | --- |
+| Their last packets were acknowledged | 6.4 | 7.6 | 22.0 | One watcher was in [a stall at its rotation](rotation-stalls.md) |
+| Their files were confirmed | 12.0 | 14.1 | 18.3 | Waiting for the coordinator |
+| Their last call before the sign-off was answered | 16.0 | 17.2 | 22.0 | Twelve asked 8 to 16 times in series |
+| The day was published | | | 23.0 | The round took 0.7 s |
+
+The workers waited. In the mean a worker had 2.85 of its four cores idle, its node used 0.67, its host took 0.18 and its disk 0.02, and the rest was the kernel and the network's tunnel.
+A bundle of appends waited 3.4 s for its answer in the median, and 7.3 s at the 99th percentile. Only 0.2 s of that was counting.
+
+**What stands in the way is the queue at the coordinator.** Its commits are serial, and one held about 200 appends in every minute. As its loop got busier they fell from 7.6 to about 4.5 a second, so most taps' bundles were queued at any time.
+The median age is then 2.1 s until a packet is cut, 0.8 to send it, 3.4 for its commit, 1.1 until a round begins and 1.3 for the round. A close is four such waits in series.
+The constant 200 suggests that commits are full by their bytes, which was not measured. Smaller receipts, a bundle's as one, or several commits under way are the next things to try.
+
+**Not shown:** a day of 20 billion cells, or 30 months of days, beside these taps. The second run's packets were 19 bytes each in a capture, and not 47.
+The real commands took 0.5 to 0.6 s for `stats`, a row, a column, `top` and `host` on that day, and 1.5 s for `stats` of a /3. Their answers were not checked.
+
+## Release 0.7.0: the questions
 
 One node has held 80 million cells under live taps on one machine. 256 such nodes need a terabyte of memory and five of disk, so these need separate machines:
 

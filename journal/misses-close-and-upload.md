@@ -2,7 +2,7 @@
 
 Each row is a target that 0.7.0 misses, or has not been shown to meet. The figures are copied from the linked files, which have their methods. Most are single runs.
 "219" and "459" are [runs on so many separate one-core nodes](thousand-machines.md). The 219 had their share of a day, and the 459 a full day, which is twice theirs. The targets are for 1,000, which were not to be had.
-A roofline is worked out from measured costs, so it is a projection.
+[What is left now](waits-of-a-close.md#what-is-left-in-order-of-expected-gain) is newer. A roofline is worked out from measured costs, so it is a projection.
 
 ## The close
 

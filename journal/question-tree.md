@@ -155,4 +155,4 @@ The 12 nodes had teams of 4, and scans and replies some hundreds of times smalle
 
 `--new-since` still fails despite `--skip-missing` if all its days are missing, since every link would pass for new, and now says why. What remains: a follower's findings on a cluster seldom have bytes, since it hunts a snapshot before they are counted.
 
-Of the changed tests, `test_what_recurs_is_summed_up_and_crowds_out_nothing` had stopped reaching its limit, since a hunt's first survey has a limit of its own. It now lowers both. Those in `kept/`, `test_scan`, `test_follow`, `test_against_oracle`, `test_against_duckdb` and `simulation/test_measures` read as strict as before.
+Of the changed tests, `test_what_recurs_is_summed_up_and_crowds_out_nothing` had stopped reaching its limit, since a hunt's first survey has a limit of its own. It now lowers both. Those in `kept/`, `test_scan`, `test_follow`, `test_against_oracle`, `test_against_duckdb` and `simulation/test_table_steps` read as strict as before.

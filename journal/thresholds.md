@@ -10,7 +10,7 @@ The [glossary](../docs/architecture.md#glossary) has the words.
 | Every 0.5 s | The coordinator sends heartbeats, and commits to show that it is alive. Beyond 4,000 nodes the heartbeats are rarer | `control/nodes/heartbeat.py`, `store/commits.py` |
 | One missed heartbeat | A node is *quiet*. Others ask it last, and stop waiting for its reads | `control/nodes/heartbeat.py` |
 | Two missed heartbeats, and 2.5 s | A node is *down*, and gets no new work. A late answer prevents that, and a relay or coordinator that stands still waits longer. It takes 7.5 s in a busy cluster, and 12 s if it or three others have lately answered late, or most fall silent together | `control/state/liveness.py`, `control/nodes/heartbeat.py` |
-| 2 s without a commit | Another control node takes over as coordinator. It waits 5 s during a backlog, a round of many leaves, or a rebuild of 2,000 receipts or more | `control/election.py` |
+| 2 s without a commit; 0.6 s if it has resigned or [is gone](gone-or-starved.md) | Another control node takes over as coordinator. It waits 5 s during a backlog, a round of many leaves, or a rebuild of 2,000 receipts or more | `control/election.py` |
 | 10 s in which most nodes can't work with the coordinator, and 1 s more for every 20 nodes | A control node that they can work with takes over | `control/nodes/coordinator_reach.py` |
 | 10 s in which no other node answers a node's pings | That node is down, and cuts its slow replies | `node/reach.py` |
 | 4 s without a coordinator | A node answers an unknown token with 503, since it may be new | `node/follower.py` |
@@ -28,7 +28,8 @@ The [glossary](../docs/architecture.md#glossary) has the words.
 | 3 s without a sign-off, or 6 s in all | A background round that was held back, because taps are signing the day off, starts after all | `control/rounds/scheduler.py` |
 | 2 s of a background round | A publication waits for that round, and no longer cancels it | `control/rounds/scheduler.py` |
 | 0.7 s, and three times the usual for its size | A blob's fetch is asked of another copy too, or the shard is made from the others | `node/fetching.py` |
-| At least 0.7 s | A slow task gets a second attempt | `plan/schedule.py` |
+| At least 0.7 s, or 0.35 s for an addition that somebody awaits | A slow task gets a second attempt | `plan/schedule.py` |
+| At least 1 s, or 0.25 s for a small blob in a close | A stalled copy is made on a spare too | `node/sending.py` |
 | 8 s of silence from every holder of a tile | The round adds the day up again from its leaves | `plan/schedule.py` |
 | 1.5 s of silence from a leaf's holder that is quiet | Its leaves are counted again, though a large or background round first tries for 20 s, or until it is down. If that fails, a round that has run for 3 s waits the same 8 s for it | `work/band.py`, `plan/schedule.py` |
 | 30 s with no answer from any node | A command gives up | `client/requester.py` |

@@ -14,7 +14,7 @@ LAYERS = [
     *("errors", "paths", "forks", "periods", "native", "matrix", "capture", "plan", "tap/disk"),
     *("store", "work", "protocol", "client", "tap", "archive"),
     *("node", "etcd", "control", "format1", "server", "deploy"),
-    *("analysis", "build", "generate", "console", "__init__", "cli", "__main__"),
+    *("build", "retracting", "analysis", "generate", "console", "__init__", "cli", "__main__"),
 ]
 TOP = "."  # The modules that are in none of their package's folders.
 FOLDERS = {
@@ -73,6 +73,23 @@ def test_a_folder_imports_none_above_it(layer):
         for name in imports(path)
         if name[:2] == ["hypersum", layer] and rank(name[2]) > rank(path.relative_to(ROOT).parts[1])
     ]
+
+
+@pytest.mark.parametrize(
+    "part, allowed", [("shared", {"shared", "lists"}), ("jobs", {"shared", "jobs", "kept", "hunt"})]
+)
+def test_the_lower_parts_of_analysis_import_nothing_of_a_readers(part, allowed):
+    """A node also runs the jobs of kept/ and the reductions of hunt/, so jobs/ may import those."""
+    assert not [
+        f"{path.relative_to(ROOT)} imports {'.'.join(name)}"
+        for path in (ROOT / "analysis" / part).glob("*.py")
+        for name in imports(path)
+        if name[:2] == ["hypersum", "analysis"] and name[2] not in allowed
+    ]
+
+
+def test_analysis_has_no_loose_modules():
+    assert [path.name for path in ROOT.glob("analysis/*.py")] == ["__init__.py"]
 
 
 def test_no_modules_import_each_other_in_a_circle():

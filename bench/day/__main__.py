@@ -9,7 +9,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from bench.day import judge, local, namespaces, showing, steps
+from bench.day import judge, local, namespaces, phases, showing, steps
 from bench.day.job import Job, Machine
 from bench.day.node import OwnNode
 from hypersum.cli.generate import parse_count
@@ -36,11 +36,12 @@ OPTIONS: dict[str, dict[str, Any]] = {
     "largest-huge": {"type": parse_count, "default": 200_000_000, "help": "the same, of `huge`"},
     "backlog-files": {"type": int, "default": 0, "help": "cut the backlog into so many, with smaller pieces"},
     "senders": {"type": int, "default": 1, "help": "`send` commands that share each machine's backlog"},
+    "fault-after": {"type": float, "default": 1.5, "help": "seconds into a close at which its nodes fail"},
     "seed": {"type": int, "default": 0},
     "scanner": {"default": "14", "help": "when it runs, as for `hypersum generate`"},
     "flood": {"default": "none"},
     "timeout": {"type": float, "default": 400},
-    "module": {"default": "hypersum", "help": "to start nodes from, such as experiments.traced"},
+    "module": {"default": "bench.day.watched", "help": "to start nodes from, such as experiments.traced"},
 }
 
 
@@ -53,7 +54,9 @@ def _job(args: argparse.Namespace) -> Job:
     traffic = Traffic(args.day, packets, args.taps, args.seed, scanner, flood, file_packets)
     sizes = args.largest, args.largest_mixed, args.largest_huge, args.file_packets
     machines = args.nodes, args.controls, args.analysts
-    return Job(traffic, *machines, args.backlog_from, *sizes, args.senders, args.worker_hosts)
+    return Job(
+        traffic, *machines, args.backlog_from, *sizes, args.senders, args.worker_hosts, args.fault_after
+    )
 
 
 def _run(args: argparse.Namespace) -> None:
@@ -80,6 +83,8 @@ def _judge(args: argparse.Namespace) -> None:
         print(json.dumps({"steps": verdict.rows, "problems": verdict.problems}))
     else:
         showing.show(verdict, args.first, is_brief=args.brief)
+    for number in args.phases:
+        print(f"{number:3} {run[number].text}", *phases.describe(run[number]), sep="\n      ")
     for number in args.explain:
         showing.explain(run[number], verdict.rows[number], args.file.with_name(f"logs-{number}"))
     sys.exit(bool(verdict.problems))
@@ -100,7 +105,7 @@ def _local(args: argparse.Namespace) -> None:
             )
         else:
             hosts, prefixes = local.loopback_hosts(), [[]] * (job.client + 1)
-        local.run(job, folder, hosts, options, prefixes)
+        local.run(job, folder, hosts, options, prefixes, args.tile_cells)
         args.file = folder / str(job.client) / REPORTS
         _judge(args)
 
@@ -131,10 +136,15 @@ def _parser() -> argparse.ArgumentParser:
         "json": {"action": "store_true"},
         "brief": {"action": "store_true", "help": "leave out costs, timelines and warnings"},
         "first": {"type": int, "default": 0, "help": "the number of the first step to show"},
+        "phases": {"type": int, "nargs": "*", "default": [], "help": "steps to show where the time went in"},
         "explain": {"type": int, "nargs": "*", "default": [], "help": "closes whose slowest upload to show"},
     }
     here = {
         "dir": {"type": Path, "help": "where to put a temporary folder"},
+        "tile-cells": {
+            "type": parse_count,
+            "help": "smaller tiles give a small backlog the steps of a large one",
+        },
         "keep": {"action": "store_true"},
         "mbit": {"type": int, "help": "give each machine a core, and a link of this speed; needs root"},
     }

@@ -15,12 +15,15 @@ from operator import itemgetter
 from typing import Any
 
 import numpy as np
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from bench.day import reports
 from bench.day.job import Machine
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.view import View
+from hypersum.analysis.query.host import host
+from hypersum.analysis.query.stats import reports as reports_on
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.selection import Filter, Selection
 from hypersum.client.cluster import Cluster
 from hypersum.errors import HypersumError
 from hypersum.generate import check
@@ -43,9 +46,27 @@ def ask(cluster: Cluster, traffic: Traffic) -> tuple[View, check.Answers]:
     return view, check.ask(view, traffic, samples=1)
 
 
+def _unused(reader: int, turn: int = 0) -> str:
+    """Return an address of no packet. Leaving it out changes no answer, but makes a question new."""
+    return str(IPv4Address("240.0.0.0") + (reader << 12) + turn % 4096)
+
+
+def _ask_something_else(view: View, answers: check.Answers, traffic: Traffic, reader: int, turn: int) -> None:
+    """Scan the day, read a list of addresses, or profile the scanner."""
+    by = Filter(exclude=Addresses.parse([_unused(reader, turn)]))
+    kind, own = (reader + turn) % 3, view.where(filter=by)
+    if kind == 0 and (first := astuple(check.top(own, "fan-out", 1)[0])) != answers.top_fan_out:
+        raise HypersumError(f"a scan ranks {first} first, and the summaries {answers.top_fan_out}")
+    if kind == 1:
+        listed = Addresses.covering([(_listed(traffic)[:, None],) * 2])
+        reports_on([view.where(filter=replace(by, either=listed))], {}, degrees=False)
+    if kind == 2:
+        host(own, str(SCANNER))
+
+
 @contextmanager
 def reading(machine: Machine, *, is_heavy: bool) -> Iterator[reports.Queried]:
-    """Ask for a close's answers again and again. A heavy reader scans the day between them."""
+    """Ask for a close's answers again and again. A heavy reader has questions of its own between them."""
     report, stop, traffic = reports.Queried([], [], {}), threading.Event(), machine.job.traffic
 
     def read_once(cluster: Cluster) -> None:
@@ -53,11 +74,8 @@ def reading(machine: Machine, *, is_heavy: bool) -> Iterator[reports.Queried]:
         view, answers = ask(cluster, traffic)
         report.latencies_ms.append(round((time.time() - started_s) * 1000))
         report.seen.setdefault(view.manifests[traffic.day].version, set()).add(reports.in_brief(answers))
-        if (
-            is_heavy
-            and (first := astuple(check.top(view, "fan-out", LONG_TOP + 1)[0])) != answers.top_fan_out
-        ):
-            raise HypersumError(f"a scan ranks {first} first, and the summaries {answers.top_fan_out}")
+        if is_heavy:
+            _ask_something_else(view, answers, traffic, machine.index, len(report.latencies_ms))
 
     def read() -> None:
         with Cluster(machine.client_file) as cluster:
@@ -139,9 +157,11 @@ def _first_row(rows: list[dict[str, Any]]) -> list[Any]:
 def packet_commands(machine: Machine) -> Commands:
     """Write the list of addresses that some of the commands name, and return them all."""
     traffic, list_file = machine.job.traffic, machine.folder / "listed.txt"
-    list_file.write_text("".join(f"{IPv4Address(int(host))}\n" for host in _listed(traffic)))
+    list_file.write_text("".join(f"{IPv4Address(int(one))}\n" for one in _listed(traffic)))
     listed = f"@{list_file}"
     day, ((source, *_), (destination, *_)) = traffic.day, sampled_hosts(traffic)
+
+    own = [] if machine.is_client else ["--exclude", _unused(machine.index)]  # A crowd's questions differ.
 
     def totals(found: dict[str, Any]) -> list[int]:
         return [found["total"]["destinations"], found["total"]["sent"]]
@@ -152,12 +172,15 @@ def packet_commands(machine: Machine) -> Commands:
         "top": (["top", day], _first_row),
         "long top": (["top", day, "-n", str(LONG_TOP)], _first_row),
         "host": (["host", source, day], totals),
-        "scanner's host": (["host", str(SCANNER), day], totals),
-        "hunt": (["hunt", day], lambda found: sorted({f["address"] for f in found if f["kind"] == "scan"})),
-        "list": (["stats", day, "--either", listed], lambda found: found["n_packets"]),
-        "seen": (["seen", day, "--either", listed], lambda found: sum(row["packets"] for row in found)),
+        "scanner's host": (["host", str(SCANNER), day, *own], totals),
+        "hunt": (
+            ["hunt", day, *own],
+            lambda found: sorted({f["address"] for f in found if f["kind"] == "scan"}),
+        ),
+        "list": (["stats", day, "--either", listed, *own], lambda found: found["n_packets"]),
+        "seen": (["seen", day, "--either", listed, *own], lambda found: sum(row["packets"] for row in found)),
         "export": (
-            ["export", day, "--either", listed],
+            ["export", day, "--either", listed, *own],
             lambda rows: sum(int(r["packets"]) for r in rows),
         ),
     }

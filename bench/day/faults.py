@@ -12,7 +12,6 @@ from hypersum.client.cluster import Cluster, api
 from hypersum.errors import HypersumError
 
 FAULTS = ("kill", "pause", "zone", "slow", "cut", "repair")
-FAULT_AFTER_S = 1.5  # Into a close, when its uploads are under way.
 SLOW_MACHINES = 3
 LOST_MACHINES = 2
 CUT_WITHIN_S = 10

@@ -18,9 +18,10 @@ from hypersum.generate.truth import Truth
 T = TypeVar("T")
 Row = dict[str, Any]
 FLOOR_FACTOR, ALLOWANCE_S = 1.3, 1.5  # The target for a close.
-FAULT_ALLOWANCE_S, BACKLOG_FACTOR, READERS_FACTOR = 5, 2, 1.2
+FAULT_ALLOWANCE_S, BACKLOG_FACTOR, READERS_FACTOR = 4, 2, 1.2
 LIVE_TARGET_S = 2
 CALLED_DOWN = "node N is down"
+CLOSE_TIMES = "seconds", "median_s", "acknowledged_s", "after_ack_s", "round_s", "read_s", "timeline"
 
 
 class Step:
@@ -138,6 +139,8 @@ class Judge:
             row |= self._close(step)
         if "round_s" in row and "acknowledged_s" in row:
             row["after_ack_s"] = row["seconds"] - row["acknowledged_s"]
+        if not self._has_met_fault(step):
+            row = {name: value for name, value in row.items() if name not in CLOSE_TIMES}
         if step.name in ("ask", "bytes"):
             row["commands"] = self._commands(step)
         steps.advance(self._counts, step.text)
@@ -200,6 +203,14 @@ class Judge:
             self._expect(step, "first answers", got, self._answers.setdefault(first.version, got))
             row["first_answers_s"] = first.answered_s - step.at_s
         return row
+
+    def _has_met_fault(self, step: Step) -> bool:
+        """Whether all of a close's faults came before its publication. Otherwise its times mean nothing."""
+        fault_s = max((found.at_s for found in step.all(reports.Faulted)), default=0)
+        if missed := [one.published_s for one in step.all(Published) if one.published_s <= fault_s]:
+            late = f"its fault came {fault_s - missed[0]:.2f} s after the publication"
+            self.problems.append(f"{step.text}: {late}: lower --fault-after")
+        return not missed
 
     def _target(self, step: Step, floor_s: float) -> Row:
         target_s = FLOOR_FACTOR * floor_s + ALLOWANCE_S

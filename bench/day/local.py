@@ -9,9 +9,12 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from bench.day.job import Job, Machine
 from bench.day.node import OwnNode
 from hypersum.errors import HypersumError
+from hypersum.protocol.config import ClusterConfig, Settings, load, save_secret, to_toml
 
 PORT = 7400
 
@@ -22,13 +25,21 @@ def loopback_hosts() -> str:
 
 
 def run(
-    job: Job, folder: Path, hosts: str, options: Sequence[str], prefixes: Sequence[Sequence[str]]
+    job: Job,
+    folder: Path,
+    hosts: str,
+    options: Sequence[str],
+    prefixes: Sequence[Sequence[str]],
+    tile_cells: int | None = None,
 ) -> None:
     """Run the command line that separate machines use, each behind its prefix."""
     config, folders = folder / "config", [folder / str(index) for index in range(job.client + 1)]
     control = ",".join(map(hosts.format, range(job.controls)))
     init = [sys.executable, "-m", "hypersum", "cluster", "init", "--dir", config, "--control", control]
     subprocess.run(init, check=True, capture_output=True)
+    if tile_cells:
+        settings = load(path := config / "cluster.toml", ClusterConfig)
+        save_secret(path, to_toml(replace(settings, settings=Settings(tile_cells=tile_cells))))
     command = [sys.executable, "-m", "bench.day", "run", *options, "--hosts", hosts, "--config", config]
     processes = []
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Or the nodes would outlive the run.

@@ -81,6 +81,7 @@ class OwnNode:
                     process.kill()
                     process.wait()
             elif how == "kill":
+                self.kill()  # Waits until it has gone, since it holds its folder until then.
                 self.start()
             else:
                 self.signal(signal.SIGCONT)

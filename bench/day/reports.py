@@ -58,6 +58,7 @@ class Published(Struct, tag=True):
 class Faulted(Struct, tag=True):
     machine: int
     cut_s: tuple[float, float] | None = None  # From when until when it couldn't reach the client.
+    at_s: float = 0  # When a fault of the run's own making began.
 
 
 class Recovered(Struct, tag=True):
@@ -102,6 +103,23 @@ class Used(Struct, tag=True):
     stolen_s: float = 0  # For which a virtual machine's host ran something else.
 
 
+class Sample(Struct, array_like=True):
+    """A stretch of a machine's time, since the sample before."""
+
+    until_s: float
+    ms: dict[str, int]  # By what they went to.
+    ended: list[str]  # The kinds of request that its node finished serving.
+
+
+class Spent(Struct, tag=True):
+    """What a machine's time went to in a step."""
+
+    machine: int
+    speed_ms: float  # What a fixed loop takes there.
+    samples: list[Sample]
+    served: dict[str, dict[int, int]]  # As in `watched.Requests`.
+
+
 class Verified(Struct, tag=True):
     manifest_cells: int
     sums: list[Sums]
@@ -125,7 +143,7 @@ class Ended(Struct, tag=True):
 
 
 Result = Sent | Offered | Probed | Published | Faulted | Recovered | Repaired | Asked | Queried | Verified
-Report = Began | Result | Used | Failed | Lost | Ended
+Report = Began | Result | Used | Spent | Failed | Lost | Ended
 
 
 def in_brief(answers: Answers) -> tuple[int, int]:

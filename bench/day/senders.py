@@ -27,13 +27,20 @@ from hypersum.protocol import cutting
 cutting.PIECE_BYTES = int(cutting.PIECE_BYTES * {})
 main()
 """
+running: set[int] = set()  # The ids of this machine's `send` processes.
 
 
-def _start(machine: Machine, *arguments: str | Path, scale: float = 1) -> subprocess.Popen[bytes]:
+@contextmanager
+def _start(machine: Machine, *arguments: str | Path, scale: float = 1) -> Iterator[subprocess.Popen[bytes]]:
     program = ("-m", "hypersum") if scale == 1 else ("-c", SMALLER_PIECES.format(scale))
     command = [sys.executable, *program, "send", "--store", machine.client_file, "--json", *arguments]
     environment = os.environ | dict.fromkeys(("XDG_STATE_HOME", "XDG_CACHE_HOME"), str(machine.notes))
-    return subprocess.Popen(command, stdout=subprocess.PIPE, env=environment)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment) as process:
+        running.add(process.pid)
+        try:
+            yield process
+        finally:
+            running.remove(process.pid)
 
 
 def _send(machine: Machine, captures: Sequence[Capture], at_s: float, *options: str, scale: float) -> Sent:

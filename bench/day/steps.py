@@ -9,12 +9,12 @@ from contextlib import ExitStack, contextmanager
 from itertools import chain, pairwise
 from pathlib import Path
 
-from bench.day import analysts, faults, files, floor, reports, senders
+from bench.day import analysts, faults, files, floor, reports, senders, spending
 from bench.day.job import MIXES, Capture, Machine
 from bench.day.meeting import Go, Meeting, sleep_until
 from bench.day.node import Meter, OwnNode
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.client.cluster import Cluster, api
 from hypersum.deploy.founding import found
 from hypersum.errors import HypersumError
@@ -75,6 +75,7 @@ class Run:
         maker = files.Maker(self._machine, [*chain(*wanted)], [*chain(*self._wanted(later_steps * is_tap))])
         # A tap that sends no backlog has time during it, for the files of all closes but the first.
         has_time = "backlog" in steps and self._job.backlog_from == "nodes" and is_tap
+        self._speed_ms = spending.loop_ms()
         self._meeting = Meeting(self._machine, self._report_file)
         maker.wait([*chain(*wanted[: steps.index("backlog") + 2 if has_time else None])])
         self._meeting.gather()
@@ -123,13 +124,15 @@ class Run:
         if machine.is_client:
             self._meeting.note(reports.Began(self._job, self._step, go.at_s, coordinator, go.lost))
         meter = Meter(machine, self._node)
+        sampler = spending.Sampler(machine.data, self._node, self._speed_ms)
         yield go
         self._meeting.gather(self._reports)
         if machine.is_client:  # Judging a run in progress would take this machine's core from its closes.
             print(f"{time.strftime('%T')} {self._step} took {time.time() - go.at_s:.1f} s", flush=True)
         self._reports = [reports.Ended(time.time())] * machine.is_client
         self._meeting.release()
-        self._meeting.gather([meter.read(with_log=self._step.startswith("close")), *self._reports])
+        used = meter.read(with_log=self._step.startswith("close")), sampler.read(machine.index)
+        self._meeting.gather([*used, *self._reports])
         self._reports = []
 
     def _cluster(self) -> Cluster:
@@ -168,7 +171,7 @@ class Run:
                 if up >= len(set(self._nodes) - self._meeting.check_lost()):
                     return
                 time.sleep(0.5)
-        raise HypersumError(f"the nodes are not all up after {self._timeout_s:g} s")
+        raise HypersumError(f"the nodes are not all up after {self._timeout_s:g} s: {sorted(roster.down)}")
 
     def _wait(self, seconds: str) -> None:
         self._until(str(time.time() + float(seconds)))
@@ -316,9 +319,9 @@ class Run:
         if how == "repair":
             self._node.wipe()
         else:
-            sleep_until(0 if how == "slow" else go.at_s + faults.FAULT_AFTER_S)
+            sleep_until(0 if how == "slow" else go.at_s + self._job.fault_after_s)
             stack.enter_context(self._node.failed(how))
-        self._reports.append(reports.Faulted(self._machine.index))
+        self._reports.append(reports.Faulted(self._machine.index, at_s=time.time()))
 
     def _beside(self, stack: ExitStack, function: Callable[[], reports.Report]) -> None:
         def report() -> None:

@@ -13,7 +13,7 @@ from functools import partial
 import zstandard
 
 from bench.matrix import INPUTS, OLD_CELLS, least_ns, packets
-from hypersum.matrix import block
+from hypersum.matrix import frames
 from hypersum.matrix.add import Tile, add_tiles, sum_tiles
 from hypersum.matrix.cells import add, count_keys, reuse_memory
 from hypersum.matrix.keys import FIRST, LAST, Section
@@ -23,11 +23,11 @@ from hypersum.native import _loops
 
 REPEATS = 31
 WAYS = {  # The widest vectors, and the frames' compressor. A negative level has no Huffman coding.
-    "as it is": (512, block._zstd._packer),
-    "AVX2": (256, block._zstd._packer),
-    "plain loops": (0, block._zstd._packer),
+    "as it is": (512, frames.zstd._packer),
+    "AVX2": (256, frames.zstd._packer),
+    "plain loops": (0, frames.zstd._packer),
     "raw frames": (512, zstandard.ZstdCompressor(level=-1000)),
-    "layers": (512, block._zstd._packer),
+    "layers": (512, frames.zstd._packer),
 }
 
 
@@ -58,7 +58,7 @@ def main() -> None:
     new = new.between(FIRST, old.key(-1))
     expected, times, sizes = summarize([add([old, new])]), defaultdict(lambda: defaultdict(list)), {}
     for _ in range(REPEATS):
-        for way, (vectors, block._zstd._packer) in WAYS.items():
+        for way, (vectors, frames.zstd._packer) in WAYS.items():
             _loops.use_vectors(vectors)
             sizes[way], work = steps(way, [encode([old]), encode([new])])
             if work["worker"]() != expected:

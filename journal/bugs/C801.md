@@ -1,9 +1,12 @@
 # C801: moving data apart can make a capture go one file sooner
 
-Status: open.
+Status: narrowed, and still open by chance.
 
-- **Found by** `test_uploads_get_the_room_that_they_would_have_had_and_then_go_on`, which passed in release 0.9.0. Its schedule has since shifted, as sets are now sorted and receipts are larger.
-- **How it showed:** With its folders on ext4, the first capture went after 9 files, and after 10 with moving switched off. On tmpfs both runs took 12, with the same seed.
-- **Cause:** Not traced. When the capture went on ext4, the second fullest disk held 999 kB with moving and 941 kB without, of 1,283. So either moving keeps room that it should give back, or the test compares two schedules that differ by chance.
-- **A second fault:** The file system changes the schedule, so these simulations don't follow from their seed alone. The likely cause is the order in which `Blobs` lists a folder.
-- **Test:** The same, with its comparison, floor and seed unchanged. It is marked as an expected failure, and not strictly, since the file system decides.
+- **Found by** `test_uploads_get_the_room_that_they_would_have_had_and_then_go_on`. With its folders on ext4, the first capture went after 9 files, and after 10 with moving switched off. On tmpfs both runs took 12, with the same seed.
+- **Cause:** The full disk had given back every moved copy, so the first guess was wrong. But moves make commits, and the journal keeps each commit's batch until they reach 4 MiB. It took a tenth of these small disks, and up to 10 kB more after moves. Over seven seeds, moving cost a file three times and never gained one.
+- **Fix:** When the disks become crowded in a cluster whose nodes share machines, a checkpoint replaces the journal's batches, which then go as garbage before any capture does. Over ten seeds, moving now never cost a file. Both kinds of run take two to seven files more than before.
+- **Not for every cluster:** There it would free at most 4 MiB or the catalog's size, for a checkpoint at every shortage. Eight simulated scenarios then had no full disks.
+- **A second fault:** The file system changed the schedule, through the order in which `Blobs.inventory` listed a folder. It and `paths.listed` now sort. The same seed leaves the same bytes on ext4 and on tmpfs.
+- **Tests:** The same, unchanged and without its mark, and two beside it for the journal and the order.
+- **Limit:** The two runs still place the open day's tiles by chance, so their full disks differ by up to 2 kB either way, where a file takes 20.
+- **Seen again** at 6c569324, as 9 files against 10, and gone with the next change of schedule. The full disk held the same bytes of captures, leaves, tiles and lists in both runs, and no moved copy. It differed by 100 bytes of checkpoint and by one batch of 739, and was 13 bytes over. After the checkpoint, the open day's record went to the journal twice in one run and once in the other, and no batch told of a move. A second checkpoint just before a capture goes would win that kilobyte, but not the tiles' chance, so neither the system nor the test has changed. About one schedule in twenty should fail so (projected from 1 kB in 20).

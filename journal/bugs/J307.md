@@ -9,3 +9,4 @@
   On the second, that host uploads 40,000 packets to each of ten outside addresses in hour 9, which acknowledge with 3,000 each: ten transfers, perhaps a theft.
   Every cell of every hour is the same. So are the bytes, with small packets in and full ones out, and the service can be tcp/443 in both. Only who opened the connections differs, and no matrix holds that. The finding's `drill` shows the ports, while the captures are kept.
 - **Test:** `tests/analysis/test_hunt_episodes.py`, and `tests/analysis/test_hunt_open_cases.py`, in which the long replies are an expected failure.
+- **Ended** for days that have the table, by [the redesign](../hunt-on-the-table.md), which also replaced the tests above: `test_each_incident_is_one_finding_and_nothing_else_is` in `tests/analysis/test_hunt_table.py`.

@@ -38,4 +38,4 @@ Status: open in part. A reader's pass no longer stands still for other work. Its
 - **Cost:** Closes and backlogs share the coordinator with audits during a repair. That wasn't timed.
   While a reader waits, uploads, rounds and the first second of a close share the cores with a pass. The three nodes took 727 files, against 790.
   **Both runs of `crowds` with the third fix recovered more slowly than the one without,** and answered more slowly. Earlier runs varied as widely, from 17 to 234 s, so the fix is neither shown nor ruled out as the cause. It stays, since mere uploads had kept readers from any answer.
-- **Test:** `tests/placement/test_repair_under_load.py`, and `test_a_pass_that_a_reader_waits_for_gives_way_only_to_a_close_and_not_for_ever` with the next in `tests/simulation/test_measures.py`. The run itself is an expected failure in `tests/cluster/test_starved_nodes.py`, which CI doesn't run.
+- **Test:** `tests/placement/test_repair_under_load.py`, and `test_a_pass_that_a_reader_waits_for_gives_way_only_to_a_close_and_not_for_ever` with the next in `tests/simulation/test_table_steps.py`. The run itself is an expected failure in `tests/cluster/test_starved_nodes.py`, which CI doesn't run.

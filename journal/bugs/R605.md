@@ -8,3 +8,4 @@
 - **Cost:** None is known.
 - **Still open:** New links are counted by the day, so large ones in another hour still let the sweep take the burst in. Counting them by the hour would fix it, but changes the native loop and every hunt's tables. That wasn't tried. `tests/analysis/test_hunt_open_cases.py` has its expected failure.
 - **Test:** `test_a_slow_sweep_explains_no_packets_to_old_peers` in `tests/analysis/test_hunt_episodes.py`.
+- **Ended** for days that have the table, by [the redesign](../hunt-on-the-table.md), which also replaced the tests above: `test_a_slow_sweep_hides_no_burst_to_known_servers` in `tests/analysis/test_hunt_table.py`.

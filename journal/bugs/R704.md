@@ -7,3 +7,4 @@
 - **Fix:** In part. Quiet taps explain a silence only if they lack at least half as many packets, and a note counts the addresses that were put down to them.
 - **Still open:** A large quiet tap still explains a smaller host's outage behind another tap. A day's matrices don't say which tap saw a host, and the captures of earlier days may have gone, so only the note tells of it.
 - **Test:** `test_a_quiet_tap_explains_only_a_silence_that_it_could_have_carried` in `tests/analysis/test_hunt_outages.py`. What is open is an expected failure beside it.
+- **Ended** for days that have the table, by [the redesign](../hunt-on-the-table.md), which also replaced the tests above: `test_each_incident_is_one_finding_and_nothing_else_is` in `tests/analysis/test_hunt_table.py`.

@@ -9,3 +9,4 @@
 - **Still open:** If an inside victim answers evenly, its replies are listed as its own beacons. Dropping those too was tried, and hid a busy host's real ones, which have the same counts ([R721](R721.md)).
 - **Cost:** The returning flood itself is no news, like any that earlier days had.
 - **Test:** `test_a_returning_floods_sources_are_no_beacons` in `tests/analysis/test_hunt_crowds.py`.
+- **Ended** for days that have the table, by [the redesign](../hunt-on-the-table.md), which also replaced the tests above: `test_a_flood_that_returns_and_an_answered_scan_are_no_beacons_and_hide_none` in `tests/analysis/test_hunt_table.py`.

@@ -10,10 +10,10 @@ from hypersum.errors import HypersumError
 from hypersum.forks import refuse_if_forked_in_a_call
 
 if TYPE_CHECKING:
-    from hypersum.analysis.addresses import Addresses
     from hypersum.analysis.algebra.assoc import Assoc
     from hypersum.analysis.algebra.day import Store
     from hypersum.analysis.algebra.keys import Keys
+    from hypersum.analysis.shared.addresses import Addresses
 
 __all__ = ["HypersumError", "keys", "open", "read"]
 
@@ -36,8 +36,8 @@ def open(store: str | PathLike[str] | None = None, *, max_cells: int = MAX_CELLS
 def keys(addresses: "Keys") -> "Addresses":
     """Return what may stand in an array's brackets as a set, which `~`, `|` and `&` combine."""
     refuse_if_forked_in_a_call()
-    from hypersum.analysis.addresses import Addresses
     from hypersum.analysis.algebra.keys import written
+    from hypersum.analysis.shared.addresses import Addresses
 
     return written(addresses) or ~Addresses()
 

@@ -4,8 +4,7 @@ import asyncio
 import fcntl
 import os
 import threading
-import time
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import asynccontextmanager, closing, contextmanager, suppress
 from dataclasses import dataclass, field
@@ -17,42 +16,34 @@ from typing import IO
 from msgspec.structs import replace
 
 from hypersum.capture import names
-from hypersum.capture.census import COUNTING_RULE, MEASURES, ONLY_PACKETS, Kind
-from hypersum.errors import Copy, Corrupt, HypersumError, InvariantError, NotFound, Refused, Unavailable
+from hypersum.capture.census import ONLY_PACKETS, WITH_TABLE, Kind
+from hypersum.errors import Copy, HypersumError, NotFound, Refused, Unavailable
 from hypersum.matrix.cells import reuse_memory
 from hypersum.paths import absolute, exists, is_dir, is_file, real_path
-from hypersum.plan.bands import Band, Shape, Worker
-from hypersum.plan.day import Day
-from hypersum.plan.manifest import MAX_WRITERS, DayInfo, Measured
+from hypersum.plan.bands import Shape
+from hypersum.plan.manifest import MAX_WRITERS, DayInfo
 from hypersum.plan.receipt import Ack
-from hypersum.plan.schedule import InputLost
-from hypersum.plan.snapshot import BandResult
-from hypersum.plan.stored import CAPTURES, Ref
 from hypersum.store import durable, layout
-from hypersum.store.blob_names import NAME, new_owner
-from hypersum.store.blobs import DRAFT_SUFFIX, Blobs
+from hypersum.store.blob_names import NAME
+from hypersum.store.blobs import Blobs
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits, Deposed
-from hypersum.store.folder import CATALOG_FILE, Folder, is_old
+from hypersum.store.drafts import DRAFT_SUFFIX
+from hypersum.store.folder import CATALOG_FILE, is_old
 from hypersum.store.index import DayIndex
-from hypersum.store.sqlite import SqliteCatalog, read_file
+from hypersum.store.sqlite import SqliteCatalog
 from hypersum.tap.disk.listing import chunks_of, find_captures
-from hypersum.work.band import lead
 from hypersum.work.crew import HERE, Crew, FileCount
 from hypersum.work.folder_intake import take_in
-from hypersum.work.gathering import CapturesMissing, gather
+from hypersum.work.folder_rounds import DAMAGE, FolderRounds
+from hypersum.work.folder_sweep import sweep
 from hypersum.work.line import Line, Place
-from hypersum.work.measuring import UNRECORDED, Pass, Step, check, reach_of
-from hypersum.work.pages import snapshot_refs
-from hypersum.work.round import Contents, Round, read_contents
 from hypersum.work.site import all_of
 
 STDIN = Path("-")
-KEEP_VERSIONS_S = 3600
 PIPE_BYTES = 1 << 20
 SMALL_FILES, SMALL_BYTES = 4, 1 << 20
 OPEN_FILES = 1024  # That are being counted, or wait to be judged.
-_DAMAGE = Corrupt, NotFound, InputLost
 
 
 @dataclass
@@ -73,6 +64,7 @@ def build(
     skip_refused: bool = False,
     separate: bool = False,
     writers: int | None = None,
+    mirror: bool | None = None,
     packets_only: bool = False,
     on_file: Callable[[Ack | HypersumError], None] = lambda outcome: None,
     shape: Shape = Shape(),  # noqa: B008
@@ -81,7 +73,8 @@ def build(
 
     A copy or a merge of counted files is left out, unless they are said to be `separate` observations.
     A copy at a tap of one writer stops nothing.
-    `writers` is how many files each of their taps writes at once. The folder remembers it.
+    `writers` is how many files each of their taps writes at once, and `mirror` whether their packets count
+    by what a tunnel carries. The folder remembers both.
     """
     if writers is not None and not 1 <= writers <= MAX_WRITERS:
         raise HypersumError(f"a tap can't have {writers} writers: give 1 to {MAX_WRITERS:,}")
@@ -102,19 +95,28 @@ def build(
         with closing(Crew(out, processes, shape.sample_stride)) as crew:
             crew.blobs.prepare()
             builder = _Builder(crew, max(1, processes), shape, BuildResult(skipped=skipped))
-            builder.separate, builder.kinds = separate, ONLY_PACKETS if packets_only else tuple(Kind)
+            builder.separate, builder.kinds = (
+                separate,
+                ONLY_PACKETS if packets_only else WITH_TABLE,
+            )
             if not tap and (doubt := names.unlikely_tap(filter(_is_file, captures))):
                 builder.result.notices.append(doubt)
-            return asyncio.run(builder.run(captures, tap, writers, skip_refused, on_file))
+            words = {
+                name: word for name, word in (("writers", writers), ("mirror", mirror)) if word is not None
+            }
+            return asyncio.run(builder.run(captures, tap, words, skip_refused, on_file))
 
 
-def rebuild(out: Path, day: str) -> DayInfo:
-    """Count a folder's day again from its files, which must be where `build` read them."""
+def rebuild(out: Path, day: str, first: Callable[[DayIndex], Awaitable[bool]] | None = None) -> DayInfo:
+    """Count a folder's day again from its files, which must be where `build` read them.
+
+    `first` may change the catalog, and returns whether to go on.
+    """
     _require_folder(out)
     jobs, shape = len(os.sched_getaffinity(0)), Shape()
     with _locked(out), closing(Crew(out, jobs, shape.sample_stride)) as crew:
         crew.blobs.prepare()
-        return asyncio.run(_Builder(crew, jobs, shape, BuildResult()).rebuild(day))
+        return asyncio.run(_Builder(crew, jobs, shape, BuildResult()).rebuild(day, first))
 
 
 def delete(out: Path, first: str, last: str, *, dry_run: bool = False) -> dict[str, int]:
@@ -187,12 +189,6 @@ def _size(path: Path) -> int:
         return 0  # Reading it will say why.
 
 
-def _may_gain_measures(day: Day) -> bool:
-    """Each `build` of a day tries again, since a file may only have been away. A pipe can't be read again."""
-    newest = day.newest
-    return bool(newest and newest.measured and not newest.is_measured and newest.measured.lacks != UNRECORDED)
-
-
 async def _copy(pipe: Path, spool: IO[bytes]) -> None:
     """A pipe may be idle for good, so its thread is a daemon with no buffer, which holds up no exit."""
 
@@ -221,7 +217,7 @@ class _Builder:
     index: DayIndex
     taps: dict[str, layout.FolderTap]
     separate = False
-    kinds: tuple[Kind, ...] = tuple(Kind)
+    kinds: tuple[Kind, ...] = WITH_TABLE
 
     def __init__(self, crew: Crew, jobs: int, shape: Shape, result: BuildResult) -> None:
         self.crew, self.out, self.jobs, self.shape, self.result = crew, crew.blobs.root, jobs, shape, result
@@ -240,42 +236,38 @@ class _Builder:
         self,
         captures: list[Path],
         tap: str | None,
-        writers: int | None,
+        words: dict[str, int],  # For the `FolderTap` of each of their taps.
         skip_refused: bool,
         on_file: Callable[[Ack | HypersumError], None],
     ) -> BuildResult:
         async with self._writing() as changed:
-            if writers:
-                self._set_taps({tap or _tap_of(path) for path in captures}, writers=writers)
+            if words:
+                self._set_taps({tap or _tap_of(path) for path in captures}, **words)
             days = await self._count_all(captures, tap, on_file)
             if skip_refused or not self.result.refused:
                 days |= {name for name, day in self.index.days.items() if day.awaited}
                 for day in sorted(days):
-                    await self._publish(day)
-                    await self._measure(day)
+                    await self._rounds().publish(day)
+                    await self._rounds().add_table(day, packets_only=self.kinds == ONLY_PACKETS)
                 self.result.days = [info for day in sorted(days) if (info := self.index.day(day).info())]
             changed += (info.day for info in self.result.days)
         return self.result
 
-    async def rebuild(self, name: str) -> DayInfo:
+    async def rebuild(self, name: str, first: Callable[[DayIndex], Awaitable[bool]] | None) -> DayInfo:
         async with self._writing() as changed:
-            try:
-                await self._round(self.index.day(name).request_rebuild(time.time()), Contents(), recount=True)
-            except CapturesMissing as error:
-                raise Unavailable(
-                    f"{name} can't be rebuilt without {error.files}: run `build` on them where they now are"
-                ) from None
-            self.index.put((day := self.index.day(name)).with_measured(day, Measured()))
-            await self._measure(name)
+            if first and not await first(self.index):
+                return self.index.day(name).info() or DayInfo(name, 0, 0)
+            await self._rounds().rebuild(name)
+            await self._rounds().add_table(name)
             changed.append(name)
-        return DayInfo(name, day.last_version, day.packets)
+        return DayInfo(name, (day := self.index.day(name)).last_version, day.packets)
 
     async def delete(self, first: str, last: str, *, dry_run: bool) -> dict[str, int]:
         async with self._writing() as changed:
             days = sorted(self.index.days.items())
             found = {name: day.receipts for name, day in days if day.receipts and first <= name <= last}
             for name in () if dry_run else found:
-                with suppress(*_DAMAGE):  # Its receipts name its neighbours, but it goes all the same.
+                with suppress(*DAMAGE):  # Its receipts name its neighbours, but it goes all the same.
                     await self.index.ledger(name)
                 self.index.delete(name)
                 changed.append(name)
@@ -306,7 +298,7 @@ class _Builder:
         finally:
             committing.cancel()
             await catalog.close()
-        await self._sweep(self.index.days if migrated else changed)
+        await sweep(self.crew, self.index.days if migrated else changed, self._say_once)
 
     async def _mend(self) -> bool:
         """Free the room that failed runs took, before any is needed. Return whether the folder is old."""
@@ -317,7 +309,7 @@ class _Builder:
             if self.crew.blobs.folders():
                 raise
             return False  # It is new, or its first run ended before it had made the catalog.
-        await self._sweep(())
+        await sweep(self.crew, (), self._say_once)
         return False
 
     async def _count_all(
@@ -334,7 +326,8 @@ class _Builder:
         ) -> Ack:
             # A file that is much of the input gets as much of the cores.
             threads = max(1, min(self.jobs, self.jobs * _size(path) // max(1, all_bytes)))
-            job = FileCount(absolute(path), tap, name, self.shape.sample_stride, threads, self.kinds)
+            mirror = tap in self.taps and self.taps[tap].mirror
+            job = FileCount(absolute(path), tap, name, self.shape.sample_stride, threads, self.kinds, mirror)
             try:
                 async with counting:
                     segment = await self.crew.take(job)
@@ -397,114 +390,14 @@ class _Builder:
     async def _require_receipts(self, day: str) -> None:
         try:
             await self.index.ledger(day)
-        except _DAMAGE as error:
+        except DAMAGE as error:
             raise Refused(
                 f"the list of the files of {day} is damaged, so there is no telling whether it is among them "
                 f"({error}): build that day into a new folder"
             ) from None
 
-    async def _publish(self, name: str) -> None:
-        day = self.index.day(name)
-        if day.rebuild > day.last_version:
-            return await self._round(day, Contents(), recount=False)
-        if day.has_old_rule(COUNTING_RULE):
-            with suppress(CapturesMissing):  # Then it keeps its rule, and its manifest says so.
-                return await self._round(day, Contents(), recount=True)
-        if day.published < day.receipts:
-            if day.newest:
-                try:
-                    base = await read_contents(self.crew, day.newest.manifest)
-                    await all_of(map(self.crew.part, base.parts()))
-                    return await self._round(day, base, recount=False)
-                except _DAMAGE as error:
-                    self.result.notices.append(f"{name} is added up again from its receipts: {error}")
-            await self._round(day, Contents(), recount=False)
-
-    async def _round(self, day: Day, base: Contents, *, recount: bool) -> None:
-        ledger = await self.index.ledger(day.day)
-        round_ = Round(self.crew, day=day.day, round_id=new_owner(0), shape=self.shape)
-        new = await gather(
-            self.crew,
-            day,
-            ledger,
-            start=base.cutoff,
-            prefix=round_.prefix,
-            distrusts=lambda ref: recount or not self._has(ref),
-        )
-        contents = await round_.add(
-            base,
-            ledger.receipts[: base.cutoff],
-            new,
-            self._workers(),
-            self._lead,
-            merge=True,  # A folder has no other rounds.
-        )
-        pointer, _ = await round_.write(contents, version=day.last_version + 1)
-        self.index.point(day.day, pointer, round_.listed)
-        day = self.index.day(day.day)
-        self.index.put(day.pruned(time.time(), keep_versions_s=KEEP_VERSIONS_S, keep_snapshots_s=0))
-
-    async def _measure(self, name: str) -> None:
-        """Give the day's newest version its bytes and services, or say why it can have none."""
-        day, reason = self.index.day(name), "it was built with --packets-only"
-        if not (day.newest and (base := day.newest.measured)) or day.newest.is_measured:
-            return
-        receipts = (await self.index.ledger(name)).receipts[: day.included]
-        for start in () if self.kinds == ONLY_PACKETS else dict.fromkeys([base, Measured()]):
-            ids = tuple(new_owner(0) for _ in MEASURES)
-            step = Step(name, ids, self.shape, start, receipts[start.cutoff :], reach_of(receipts))
-            try:
-                pass_ = Pass(self.crew, self.crew, step, self._workers, self._lead)
-                done = step.foregone() or await pass_.run(self._has)
-                if done.missing:
-                    raise CapturesMissing(done.missing)
-                await check(self.crew, name, done.measured, receipts)
-                return self.index.put(self.index.day(name).with_measured(day, done.measured))
-            except (*_DAMAGE, CapturesMissing, InvariantError) as error:
-                reason = "some of its files have gone" if isinstance(error, CapturesMissing) else str(error)
-        self.result.notices += [f"{name} has no bytes or services, since {reason}"] * (
-            self.kinds != ONLY_PACKETS
-        )
-        self.index.put(self.index.day(name).with_measured(day, replace(base, lacks=reason)))
-
-    async def _lead(self, band: Band) -> BandResult:
-        return await lead(self.crew, band, lambda _, order: self.crew.perform(order))
-
-    def _has(self, leaf: Ref) -> bool:
-        return exists(self.crew.blobs.path(leaf.blob))
-
-    def _workers(self) -> list[Worker]:
-        return [Worker(HERE, self.jobs)]
-
-    async def _sweep(self, published: Iterable[str]) -> None:
-        """Delete what the stored catalog doesn't name. The folder's lock keeps every other writer out.
-
-        Rounds leave garbage only in days that were just `published`, and in those that are still to be.
-        """
-        blobs, live, folder = self.crew.blobs, set[str](), Folder(self.out)
-        days = layout.days(read_file(self.out / CATALOG_FILE, layout.DAYS))
-        swept = {*published, *(name for name, day in days.items() if day.published < day.receipts)}
-        folders = {CAPTURES, *swept}
-        # What a damaged record names is unknown, so all that it could name stays.
-        for name, day in days.items():
-            try:
-                for number, receipt in enumerate(folder.receipts(name), 1):
-                    pieces = (*receipt.segment.pieces, *receipt.segment.trimmed)
-                    live.update(leaf.ref.blob for piece in pieces for leaf in piece.leaves)
-                    if number > day.published or _may_gain_measures(day):
-                        live.update(leaf.ref.blob for piece in pieces for leaf in piece.measures)
-            except _DAMAGE as error:
-                folders.discard(CAPTURES)
-                self._say_once(f"no captures' files are cleared away, since {name} is damaged: {error}")
-            try:
-                for root in (root for snapshot in day.snapshots for root in snapshot.roots if name in swept):
-                    live |= {ref.blob for ref in await snapshot_refs(self.crew, root)}
-            except _DAMAGE as error:
-                folders.discard(name)
-                self._say_once(f"{name} has a damaged version, so its old files are kept: {error}")
-        for name in folders:
-            for blob in blobs.inventory(name).keys() - live:
-                blobs.delete(blob)
+    def _rounds(self) -> FolderRounds:
+        return FolderRounds(self.crew, self.index, self.jobs, self.shape, self._say_once)
 
     def _say_once(self, notice: str) -> None:
         if notice not in self.result.notices:

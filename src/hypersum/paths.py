@@ -53,9 +53,9 @@ def is_link(path: Path) -> bool:
 
 
 def listed(folder: Path, pattern: str = "*") -> list[Path]:
-    """Return a folder's entries that match a shell pattern, hidden ones too, or none if it is absent."""
+    """Return by name a folder's entries that match a shell pattern, hidden ones too. It may be absent."""
     try:
-        return [path for path in folder.iterdir() if fnmatchcase(path.name, pattern)]
+        return sorted(path for path in folder.iterdir() if fnmatchcase(path.name, pattern))
     except ABSENT:
         return []
 

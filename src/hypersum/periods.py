@@ -1,6 +1,7 @@
 """Days and hours. A day is `YYYY-MM-DD` in UTC; an epoch hour counts hours since 1970."""
 
 from datetime import UTC, date, datetime, timedelta
+from functools import lru_cache
 
 from hypersum.errors import HypersumError
 
@@ -10,10 +11,12 @@ WHOLE_DAY = 24  # The period that follows hours 0 to 23.
 _EPOCH = date(1970, 1, 1)
 
 
+@lru_cache(4096)  # The coordinator asks a dozen times for each upload.
 def day_of(epoch_hour: int) -> str:
     return (_EPOCH + timedelta(days=epoch_hour // 24)).isoformat()
 
 
+@lru_cache(4096)
 def start_s(day: str) -> int:
     """Return the day's first second since 1970."""
     return (date.fromisoformat(day) - _EPOCH).days * DAY_S

@@ -5,11 +5,11 @@ from datetime import date, timedelta
 
 import numpy as np
 
-from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.hunt.site import Site as Told
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.selection import Selection
 from hypersum.generate.lifelike import day as generated
 from hypersum.generate.lifelike.incidents import KINDS, plant
 from hypersum.generate.lifelike.site import HOME, SLOT_S, Site
@@ -54,11 +54,3 @@ NETWORKS = {"offices": (offices, HOME), "campus": (erratic, [campus.HOME])}
 def news(store, day, home):
     site = Told(Addresses.parse(home) if home else None)
     return hunt(View.open(store, Selection((day,))), site=site, recurring=False)
-
-
-def ranks(found, incidents):
-    """Return the places, from 1, of the findings that name each incident."""
-    return {
-        kind: [n for n, finding in enumerate(found, 1) if {finding.address, finding.peer} & addresses]
-        for kind, addresses in incidents.items()
-    }

@@ -5,7 +5,7 @@ from ipaddress import ip_address
 
 import numpy as np
 
-from hypersum.analysis.sites import perform_here
+from hypersum.analysis.reader.sites import perform_here
 from hypersum.build import build
 from hypersum.matrix.add import add_tiles
 from hypersum.matrix.cells import count_keys, transpose
@@ -17,6 +17,7 @@ from hypersum.plan import records
 from hypersum.plan.bands import Shape
 from hypersum.plan.manifest import DayInfo, Manifest, Page, Part, Period, TileEntry
 from hypersum.plan.stored import Ref
+from hypersum.store.source import Source
 
 ARP = ("unaddressed", "ethertype-0x0806")
 
@@ -74,7 +75,7 @@ def ipv4_cells(src, dst, counts):
     return count_keys(Section.SRC4, src << np.uint64(32) | dst, counts)
 
 
-class Memory:
+class Memory(Source):
     """A store of cells that would take too many packets to write out. It has no receipts."""
 
     def __init__(self, tile_cells=2_000_000):

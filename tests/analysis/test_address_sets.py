@@ -6,8 +6,8 @@ import msgspec
 import numpy as np
 import pytest
 
-from hypersum.analysis import addresses
-from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.shared import addresses
+from hypersum.analysis.shared.addresses import Addresses
 from hypersum.errors import HypersumError
 
 

@@ -11,10 +11,10 @@ from msgspec.structs import astuple
 from netaddr import IPSet
 
 import hypersum
-from hypersum.analysis import asking, view
 from hypersum.analysis.query import contacts
-from hypersum.analysis.store import open_source
-from hypersum.analysis.times import parse_time, time_text
+from hypersum.analysis.reader import asking, view
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.shared.times import parse_time, time_text
 from hypersum.errors import HypersumError, NotFound
 from tests.analysis import oracle
 from tests.analysis.oracle import PLACES, SCANNER, SERVER
@@ -200,7 +200,7 @@ def test_groups(store, sql, sites, option, tmp_path):
 @pytest.mark.parametrize(("slice_cells", "seed"), [(10_000, 1012), (0, 505), (0, 5)])
 def test_contacts(store, sql, slice_cells, seed, monkeypatch):
     monkeypatch.setattr(
-        asking, "_SLICE_CELLS", slice_cells
+        asking, "SLICE_CELLS", slice_cells
     )  # With none, the reader turns a prefix's links round.
     monkeypatch.setattr(contacts, "_HELD_ROWS", 50)
     feed = [SCANNER, SERVER, "10.1.1.128/25", "10.1.1.129", "10.0.0.0", "2001:db8:ff00::/48", "198.51.100.1"]

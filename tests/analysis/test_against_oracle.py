@@ -9,8 +9,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import asdict, astuple, replace
 
-from hypersum.analysis import asking, scan, sweep
-from hypersum.analysis.addresses import ends_of, packed
+from hypersum.analysis.jobs import scan, sweep
 from hypersum.analysis.kept.packets import write_packets
 from hypersum.analysis.lists.reader import entries
 from hypersum.analysis.query import diff, listing, stats
@@ -19,10 +18,12 @@ from hypersum.analysis.query.host import host
 from hypersum.analysis.query.seen import seen
 from hypersum.analysis.query.top import top
 from hypersum.analysis.query.verify import verify
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.sites import is_cluster, read_parts
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.reader import asking
+from hypersum.analysis.reader.sites import is_cluster, read_parts
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.addresses import ends_of, packed
+from hypersum.analysis.shared.selection import Selection
 from hypersum.errors import Corrupt
 from hypersum.plan import records
 from hypersum.plan.stored import Stored
@@ -114,7 +115,7 @@ def test_five_distributions(source):
 @pytest.mark.parametrize("ends", [("src", "dst"), ("src",), ("dst",)])
 @pytest.mark.parametrize("slice_cells", [10_000, 0])
 def test_seen(source, ends, slice_cells, monkeypatch):
-    monkeypatch.setattr("hypersum.analysis.asking._SLICE_CELLS", slice_cells)
+    monkeypatch.setattr("hypersum.analysis.reader.asking.SLICE_CELLS", slice_cells)
     if ends == ("dst",):  # Answers that overfill a reply, scans that must be cut, and a plan in parts.
         monkeypatch.setattr(sweep, "REPLY_BYTES", 300)
         monkeypatch.setattr(scan, "SCAN_CELLS", 30)

@@ -10,12 +10,12 @@ import pytest
 from msgspec.structs import replace
 
 import hypersum
-from hypersum.analysis import caveats as made
 from hypersum.analysis.export.files import export
 from hypersum.analysis.query.days import caveats_of_days
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.threads import READERS
-from hypersum.analysis.view import View
+from hypersum.analysis.reader import caveats as made
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
+from hypersum.analysis.shared.threads import READERS
 from hypersum.build import build
 from hypersum.client.cluster import Cluster
 from hypersum.errors import Unavailable
@@ -254,7 +254,7 @@ def test_400_taps_get_two_short_lines_and_all_are_in_the_structure():
     unsigned, gapped = told(gaps, unsigned=names)
     assert unsigned.text.endswith("tap009 and 390 more") and unsigned.taps == names == gapped.taps
     assert gapped.text.startswith(
-        f"{DAY} may be incomplete: tap399 has no file of up to 2 of its 16 writers from"
+        f"{DAY} may be incomplete: tap399 has no file of up to 2 of 16 observed writers from"
     )
     assert gapped.text.endswith(f"397 more taps have gaps. `hypersum taps {DAY}` lists them")
     assert len(gapped.text) < 500 and len(gapped.gaps["tap000"]) == 3

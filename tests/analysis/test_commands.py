@@ -13,10 +13,10 @@ from msgspec.structs import replace
 from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.query.taps import taps
 from hypersum.analysis.query.verify import verify
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.times import hours_text
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
+from hypersum.analysis.shared.times import hours_text
 from hypersum.build import build
 from hypersum.errors import Corrupt, NotFound
 from hypersum.periods import WHOLE_DAY, start_s
@@ -93,7 +93,7 @@ def test_a_finding_s_command_shows_it(store):
     assert finding.keys() >= {"kind", "address", "hours", "value", "baseline", "why", "command"}
     shown = read(store, finding["command"].removeprefix("hypersum "))
     cells = oracle.select(TRAFFIC, DAY, hours_text(finding["hours"]), src=[SCANNER])
-    assert [(row["src"], row["proto"], row["dport"]) for row in shown] == [(SCANNER, "253", None)]
+    assert [(row["src"], row["service"]) for row in shown] == [(SCANNER, "253")]
     assert (shown[0]["packets"], shown[0]["bytes"]) == (sum(cells.values()), 34 * sum(cells.values()))
     for narrower in f"--ignore {SCANNER}", "--hour 11-23", "--dst 10.0.0.0/8":
         assert not [f for f in read(store, f"hunt {DAY} --all {narrower}") if f["kind"] == "scan"]

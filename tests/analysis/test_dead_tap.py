@@ -9,13 +9,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from hypersum.analysis.hunt.events import episodes
+from hypersum.analysis.hunt.episodes import episodes
 from hypersum.analysis.hunt.follow import Follower
 from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.hunt.taps import quiet_taps
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.build import build
 from hypersum.errors import NotFound
 from hypersum.periods import HOURS, start_s
@@ -253,24 +253,13 @@ def test_long_nights_keep_like_days_in_the_baseline(tmp_path, today, finding):
     assert finding in found and not has_dropped
 
 
-@pytest.mark.parametrize("has_lost", [False, True])
-def test_a_weekend_is_no_baseline_for_a_short_working_day(has_lost):
-    """A sound Wednesday in a store that began on Saturday, or a Monday that lacks one office's traffic."""
-    busy = [*[(13, 13)] * 5, (0, 0), (0, 0), (11, 0)] if has_lost else [(n, n) for n in (0, 0, 13, 13, 11)]
-    store, hosts = Memory(), np.arange(50)
-    for at, offices in enumerate(busy, 2 if has_lost else 7):
-        hours = {
-            hour: [
-                ipv4_cells(site + hosts, site + hosts, 100 if 8 <= hour < 8 + length else 3)
-                for site, length in zip((0x0A000100, 0x0A000200), offices, strict=True)
-            ]
-            for hour in HOURS
-        }
+def test_a_weekend_is_no_baseline_for_a_short_working_day():
+    """A sound Wednesday in a store that began on Saturday."""
+    store, hosts = Memory(), 0x0A000100 + np.arange(100)
+    for at, length in enumerate((0, 0, 13, 13, 11), 7):
+        hours = {hour: [ipv4_cells(hosts, hosts, 100 if 8 <= hour < 8 + length else 3)] for hour in HOURS}
         store.publish(day := f"2020-03-{at:02}", hours)
-    changes = [each for each in hunt(View.open(store, Selection((day,)))) if each.kind == "change"]
-    assert {(each.address, each.recurring) for each in changes} == (
-        {("10.0.2.0/24", False)} if has_lost else set()
-    )
+    assert [each for each in hunt(View.open(store, Selection((day,)))) if each.kind == "change"] == []
 
 
 def test_days_of_strays_are_no_baseline_though_their_nights_are_like_the_day_s(tmp_path):

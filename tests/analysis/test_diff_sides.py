@@ -4,9 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.analysis.query.diff import largest_changes, open_against, scaling_note
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.errors import HypersumError
 from hypersum.periods import start_s
 from tests.analysis.stores import publish

@@ -13,11 +13,12 @@ import pytest
 
 import hypersum
 from hypersum.analysis.hunt import follow
-from hypersum.analysis.hunt.follow import Follower, Webhook
+from hypersum.analysis.hunt.alerts import Webhook
+from hypersum.analysis.hunt.follow import Follower
 from hypersum.analysis.hunt.search import hunt
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.errors import Denied, HypersumError, NotFound
 from hypersum.periods import DAY_S, parse_day
 from tests.analysis.silences import silent_links  # noqa: F401
@@ -125,7 +126,8 @@ MANY = {
 
 
 def test_a_follower_reports_past_200_and_python_warns_of_the_cut(tmp_path):
-    store = publish(tmp_path, USUAL | {(DAY, 9): MANY})
+    eve = {("2026-05-31", hour): own for (_, hour), own in USUAL.items()}
+    store = publish(tmp_path, eve | USUAL | {(DAY, 9): MANY})
     with pytest.warns(UserWarning, match="over 200 of a kind stand out"):
         assert sum(f.kind == "scan" for f in hypersum.open(store).day(DAY).hunt()) == 200
     with command(tmp_path, "--store", store) as (found, _):

@@ -5,9 +5,9 @@ from msgspec.structs import replace
 
 from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.query.taps import taps
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.build import build
 from hypersum.periods import start_s
 from tests.analysis.stores import pcap

@@ -4,8 +4,8 @@ import json
 
 import pytest
 
-from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.site import Site
+from hypersum.analysis.shared.addresses import Addresses
 from hypersum.periods import HOURS
 from tests.analysis.stores import publish
 from tests.support.analysis.commands import read, run
@@ -35,7 +35,7 @@ def test_what_either_end_may_have_begun_has_no_direction(kind, talks):
     site = Site(HOME.home, watch=Addresses.parse(["192.0.2.7"]))
     (found,) = (one for one in news(on_the_last_day(talks, DAYS[-2:]), site=site) if one.kind == kind)
     assert found.direction is None
-    assert ("may be calls or replies" in found.why) == (kind in ("flood", "scan", "beacon"))
+    assert "which end called" in found.why
     if found.peer:  # Its command shows both ways, and so on which side the ports are fixed.
         both = found.command.split()[4]
         assert f"--src {both} --dst {both}" in found.command and {*both.split(",")} >= {found.peer, HOST}
@@ -55,19 +55,6 @@ def test_a_transfers_way_and_a_shared_side_are_known(talks, direction):
     assert [one.direction for one in news(on_the_last_day({9: talks}, DAYS[-2:]), site=HOME)] == [direction]
 
 
-@pytest.mark.parametrize("each", [1, 2])
-def test_a_first_day_lists_its_widest_and_heaviest_hosts(tmp_path, each):
-    flood = {(f"20.{n // 200}.{n % 200}.1", "10.0.0.10"): each for n in range(1200)}
-    store = publish(tmp_path, {(DAY, 10): flood | {(HOST, PEER): 5000}})
-    found = read(store, f"hunt {DAY}")
-    assert {one["kind"] for one in found} == {"largest"} and len(found) <= 12
-    assert (found[0]["address"], found[0]["value"], found[0]["hours"]) == ("10.0.0.10", 1200, [10])
-    assert "number 1 by packets received (5,000)" in next(f["why"] for f in found if f["address"] == PEER)
-    rows = read(store, found[0]["command"].removeprefix("hypersum "))
-    assert [row["packets"] for row in rows] == [1200 * each]
-    assert "no earlier day to compare with" in run(store, f"hunt {DAY}").stderr
-
-
 def test_no_findings_never_pass_for_a_quiet_time_that_is_missing(tmp_path):
     talk = {(HOST, PEER): 20, (PEER, HOST): 20}
     store = publish(tmp_path, {(day, h): talk for day in (EVE, DAY) for h in HOURS if h not in (5, 6)})
@@ -76,3 +63,18 @@ def test_no_findings_never_pass_for_a_quiet_time_that_is_missing(tmp_path):
     assert [run(store, f"{line} {DAY} --hour 5").exit_code for line in ("hunt", f"host {HOST}")] == [3, 3]
     (caveat,) = json.loads(run(store, f"hunt {DAY} --hour 5 --json").stdout)["caveats"]
     assert caveat["kind"] == "gaps"
+
+
+def test_a_first_day_has_a_short_list_with_the_strongest_of_each_kind_and_the_largest_host(tmp_path):
+    traffic = {(DAY, hour): {("10.7.0.1", "10.8.0.1"): 90_000 + hour**2} for hour in HOURS}
+    for n in range(8):
+        traffic[DAY, n] |= {(f"10.1.{n}.1", f"20.{n}.{peer}.1"): 1 for peer in range(100 + 20 * n)}
+        traffic[DAY, n] |= {(f"30.{n}.{peer}.1", f"10.2.{n}.1"): 100 + 20 * n for peer in range(20)}
+        traffic[DAY, n] |= {(f"10.3.{n}.1", f"40.{n}.0.1"): 9000 * (1 + n)}
+    store = publish(tmp_path, traffic)
+    found = [(one["kind"], one["address"]) for one in read(store, f"hunt {DAY}")]
+    kinds = {"scan": 1, "flood": 2, "transfer": 3}
+    strongest = {(kind, f"10.{net}.{n}.1") for kind, net in kinds.items() for n in (6, 7)}
+    assert {*found[:6]} == strongest
+    assert found[6:] == [("largest", host) for host in ("10.2.0.1", "10.8.0.1", "10.7.0.1")]
+    assert "no earlier day to compare with" in run(store, f"hunt {DAY}").stderr

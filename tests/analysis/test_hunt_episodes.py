@@ -8,7 +8,7 @@ from msgspec import to_builtins
 from msgspec.structs import replace
 
 from hypersum.analysis.hunt.follow import Follower
-from hypersum.analysis.selection import Selection
+from hypersum.analysis.shared.selection import Selection
 from tests.support.analysis.episodes import FEW_DAYS, HOST, PEER, many
 from tests.support.analysis.hunts import DAYS, HOME, cells, ip, news, on_the_last_day, store_of
 
@@ -97,7 +97,12 @@ def test_a_carpet_hides_no_other_in_its_16(subnet, hours, hour, sizes):
 
 @pytest.mark.parametrize(
     ("first", "count", "is_told"),
-    [("10.7.0.0", 39, True), ("10.7.0.0", 5, False), ("40.0.0.0", 80, True), ("40.0.0.0", 39, False)],
+    [
+        ("10.7.0.0", 39, True),
+        ("10.7.0.0", 5, False),
+        ("40.0.0.0", 80, True),
+        ("40.0.0.0", 39, False),
+    ],
 )
 def test_a_burst_hides_no_scan_that_only_the_whole_day_shows(first, count, is_told):
     talks = {
@@ -140,16 +145,6 @@ def test_a_follower_reports_it_once_and_the_first_too(tmp_path, past_midnight, d
     assert sorted(finding["hours"] == [3] for finding in told) == [False, True]
 
 
-def test_a_slow_scan_explains_no_heavy_traffic():
-    def traffic(day, hour):
-        yield cells(HOST, many(32, 140), 1875 if (day, hour) == (DAYS[-1], 15) else 6)
-        if (day, hour) == (DAYS[-1], 3):
-            yield cells(HOST, many(60), 1)
-
-    found = news(store_of(traffic, FEW_DAYS), site=HOME)
-    assert sorted((f.kind, f.value) for f in found) == [("change", 60_000), ("scan", 60)]
-
-
 def test_an_upload_hides_no_earlier_beacon_on_its_link():
     talks = {hour: [cells(HOST, PEER, 12)] for hour in range(1, 9)} | {17: UPLOAD[0]}
     found = news(on_the_last_day(talks, FEW_DAYS), site=HOME)
@@ -176,7 +171,9 @@ def test_a_download_beside_two_smaller_ones_is_no_flood():
 def test_a_transfer_is_named_beside_a_smaller_crowd(days, sender, receiver, packets, others, each):
     talks = {9: [cells(sender, receiver, packets), cells(others, receiver, each)]}
     found = news(on_the_last_day(talks, days), site=HOME)
-    assert [(f.address, f.peer, f.hours) for f in found if f.kind == "transfer"] == [(sender, receiver, [9])]
+    first, *rest = (f for f in found if f.kind == "transfer")
+    assert (first.address, first.peer, first.hours) == (sender, receiver, [9])
+    assert [f.value for f in rest] == [3000] * 5 * (each == 3000 and len(days) > 1)
 
 
 @pytest.mark.parametrize("days", [DAYS[-1:], FEW_DAYS], ids=len)
@@ -184,7 +181,7 @@ def test_a_transfer_is_named_beside_a_smaller_crowd(days, sender, receiver, pack
 def test_a_steady_flood_is_one_at_whatever_minute_it_begins(days, minutes):
     talks = {hour: [cells(many(300), HOST, count)] for hour, count in enumerate(minutes, 3)}
     found = news(on_the_last_day(talks, days), site=HOME)
-    assert [(f.kind, f.hours, f.value) for f in found] == [("flood", [*talks], 300)]
+    assert [(f.kind, f.hours, f.value) for f in found] == [("flood", [*talks], 18_000)]
 
 
 @pytest.mark.parametrize("packets", [300, 4000, 20_000])
@@ -192,7 +189,7 @@ def test_a_busy_hour_hides_no_beacon(packets):
     talks = {hour: [cells(HOST, PEER, packets if hour == 12 else 20)] for hour in range(24)}
     found = news(on_the_last_day(talks, FEW_DAYS), site=HOME)
     assert [(f.value, len(f.hours)) for f in found if f.kind == "beacon"] == [(20, 24)]
-    assert [f.hours for f in found if f.kind != "beacon"] == [[12]] * (packets == 20_000)
+    assert [f.hours for f in found if f.kind != "beacon"] == [[12]] * (packets > 300)
 
 
 @pytest.mark.parametrize("busy", [(5, 12, 19), (11, 12, 13), range(8, 14)], ids=str)
@@ -250,7 +247,7 @@ def test_a_slow_sweep_explains_no_packets_to_old_peers():
     found = news(store_of(traffic, FEW_DAYS), site=HOME)
     assert sorted((f.kind, f.address, f.value) for f in found) == [
         ("change", HOST, 20_002),
-        ("scan", HOST, 48),
+        ("scan", HOST, 68),  # With its old peers.
     ]
 
 
@@ -260,3 +257,25 @@ def test_small_sweeps_are_not_listed_again_as_their_sum(counts):
     talks = {hour: [cells(HOST, ip(f"10.9.{hour}.1") + np.arange(n), 1)] for hour, n in sweeps.items()}
     found = news(on_the_last_day(talks, FEW_DAYS), site=HOME)
     assert sorted((f.hours, f.value) for f in found) == [([hour], n) for hour, n in sweeps.items() if n > 4]
+
+
+def test_a_slow_scan_explains_no_heavy_traffic():
+    def traffic(day, hour):
+        yield cells(HOST, many(32, 140), 1875 if (day, hour) == (DAYS[-1], 15) else 6)
+        if (day, hour) == (DAYS[-1], 3):
+            yield cells(HOST, many(60), 1)
+
+    found = news(store_of(traffic, FEW_DAYS), site=HOME)
+    assert sorted((f.kind, f.value) for f in found) == [("scan", 60), ("transfer", 1875)]
+    assert any("31 other links did the like" in f.why for f in found)
+
+
+def test_a_sweep_with_heavy_new_links_in_another_hour_hides_no_burst_to_old_peers():
+    def traffic(day, hour):
+        is_last = day == FEW_DAYS[-1]
+        if hour == 3 or (is_last and hour == 17):
+            yield cells(HOST, ip("10.60.0.1") + 256 * np.arange(20), 5 if hour == 3 else 1000)
+        if is_last:
+            yield cells(HOST, ip(f"10.9.{hour}.1") + np.arange(2), 600 if hour < 12 else 1)
+
+    assert ("change", [17]) in [(f.kind, f.hours) for f in news(store_of(traffic, FEW_DAYS), site=HOME)]

@@ -16,13 +16,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.follow import Follower
-from hypersum.analysis.hunt.glance import Lookout
 from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.hunt.site import Site
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.selection import Selection
 from hypersum.errors import NotFound
 from hypersum.matrix.cells import Cells, count_keys
 from hypersum.matrix.keys import Section
@@ -138,10 +137,10 @@ def try_seed(seed, scratch):
     assert found or len(days) > 1 or chosen != Selection((last,)), "a day without a baseline has a list"
 
     # The last day again, as it fills. The second snapshot gets a glance, and then a whole hunt.
-    lookout, notes = Lookout(), []
+    notes = []
 
     def search(view, is_glance):
-        return sound(hunt(view, **options, lookout=lookout, is_glance=is_glance))
+        return sound(hunt(view, **options, is_glance=is_glance))
 
     chosen, state = Selection((last,), so_far=True), scratch / "state"
     told = {"on_finding": lambda _: None, "on_note": notes.append}

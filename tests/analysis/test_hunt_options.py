@@ -9,9 +9,9 @@ from unittest.mock import Mock
 
 import pytest
 
-from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.follow import Follower
 from hypersum.analysis.hunt.site_files import SiteFiles
+from hypersum.analysis.shared.addresses import Addresses
 from tests.analysis.stores import publish
 from tests.support.analysis.commands import run
 

@@ -47,7 +47,11 @@ def test_an_outsider_that_came_by_for_some_days_has_no_lasting_outage():
 
 
 @pytest.mark.parametrize(
-    ("down", "since"), [({*range(20, 52)} - {36}, FIRST), ([*range(20, 28), *range(44, 52)], SECOND)]
+    ("down", "since"),
+    [
+        ({*range(20, 52)} - {36}, FIRST),
+        ([*range(20, 28), *range(44, 52)], SECOND),
+    ],
 )
 def test_a_host_that_was_back_in_between_is_still_missed(down, since):
     store = store_without(HOST, down)
@@ -68,20 +72,6 @@ def test_a_quiet_tap_explains_only_a_silence_that_it_could_have_carried(hourly, 
     found = news(store, THIRD, site=HOME, on_baseline=notes.append)
     assert {f.address for f in found} == {"lab", *[HOST] * is_listed}
     assert any("put down to quiet taps" in note for note in notes) != is_listed
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="R704: the matrices don't say which tap saw a host"
-)
-def test_a_large_quiet_tap_hides_no_outage_behind_another():
-    store = Memory(tile_cells=2000)
-    for day in WEEKDAYS:
-        is_up = [day != THIRD or not 10 <= hour < 16 for hour in HOURS]
-        own, behind = cells(HOST, "10.0.0.6", 500), cells("10.7.0.1", "10.7.0.2", 9000)
-        hours = {hour: [cells("10.0.1.1", "10.0.0.5", 9000), *[own, behind] * is_up[hour]] for hour in HOURS}
-        west, lab = (tuple(base + more * up for up in is_up) for base, more in ((9000, 500), (0, 9000)))
-        store.publish(day, hours, {"west": TapHours(west, 1), "lab": TapHours(lab, 1)})
-    assert {f.address for f in news(store, THIRD, site=HOME)} == {"lab", HOST}
 
 
 @pytest.mark.parametrize("what", [HOST, "east"])

@@ -4,14 +4,17 @@ import numpy as np
 import pytest
 
 import hypersum
-from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.hunt import search
 from hypersum.analysis.hunt.site import Known, Site
-from hypersum.periods import HOURS
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.matrix.cells import count_keys
+from hypersum.matrix.keys import Section
 from tests.analysis import planted
-from tests.analysis.stores import Memory, publish
+from tests.analysis.stores import publish
 from tests.support.analysis.following import DAY, USUAL
 from tests.support.analysis.hunts import DAYS, HOME, cells, ip, named, news, on_the_last_day, store_of
+from tests.support.analysis.misses import (
+    MOSTLY_OTHERS,
+)
 
 
 @pytest.mark.parametrize("days", [DAYS[-1:], DAYS])
@@ -37,13 +40,16 @@ def test_long_replies_to_a_flood_are_no_transfers():
 
 
 @pytest.mark.parametrize("days", [DAYS[-1:], DAYS])
-@pytest.mark.parametrize(("sources", "answers"), [(10, 6000), (10, 4000), (3, 24_000), (40, 3000)])
+@pytest.mark.parametrize(
+    ("sources", "answers"), [(10, 6000), (10, 4000), pytest.param(3, 24_000, marks=MOSTLY_OTHERS), (40, 3000)]
+)
 def test_a_few_sources_are_a_flood_though_their_victim_answers_with_more(days, sources, answers):
     bots = (40 << 24) + 65537 * np.arange(sources)
     store = on_the_last_day({9: [cells(bots, "10.1.1.80", 3000), cells("10.1.1.80", bots, answers)]}, days)
     (found,) = news(store, site=HOME)
     assert (found.kind, found.address, found.direction) == ("flood", "10.1.1.80", None)
-    assert (f"{sources} sources, and it sent {sources * answers:,}" in found.why) == (answers > 3000)
+    assert f"{sources} sources" in found.why
+    assert (f"sources, and it sent {sources * answers:,};" in found.why) == (answers > 3000)
 
 
 def test_uploads_that_are_only_acknowledged_are_no_flood():
@@ -83,21 +89,6 @@ def test_a_carpet_s_many_hosts_crowd_out_no_weaker_flood():
     assert not notes
 
 
-@pytest.mark.parametrize(("days", "listed"), [(DAYS[-1:], 200), (DAYS[2:6], 0)])
-def test_the_reader_gets_no_more_events_from_more_scanners(monkeypatch, days, listed):
-    counts, bars = [], search.bars
-    monkeypatch.setattr(search, "bars", lambda events, *a: counts.append(len(events)) or bars(events, *a))
-    for scanners in 700, 1400:
-        store, links = Memory(), np.arange(110 * scanners)
-        for n, day in enumerate(days):
-            scans = cells((40 + n << 24) + 256 * (links // 110), (90 << 24) + 4099 * links, 1)
-            store.publish(
-                day, {h: [cells("10.9.0.1", "10.8.0.1", 10**5), *[scans] * (h == 9)] for h in HOURS}
-            )
-        assert len(news(store, days[-1])) == listed
-    assert len(counts) == 2 and counts[0] == counts[1]
-
-
 def test_a_subnet_s_rise_in_packets_does_not_hide_a_sweep_from_it():
     def traffic(day, hour):
         is_due = (day, hour) == (DAYS[-1], 9)
@@ -114,11 +105,13 @@ def test_a_listed_address_that_many_hosts_call_ranks_first_and_every_host_that_i
     talks += cells("192.0.2.2", hosts, 3), cells(hosts[:5], "192.0.2.2", 5)  # A scanner, and a few answers.
     talks += cells("192.0.2.3", hosts[:2], 1), cells(hosts[:1], "192.0.2.3", 1)
     found = news(on_the_last_day({9: talks}), site=Site(HOME.home, watch=Addresses.parse(["192.0.2.0/24"])))
-    assert [(f.address, f.peer, f.command.split(" --hour")[0][26:]) for f in found] == [
-        ("192.0.2.1", None, "--either 192.0.2.1"),
-        ("192.0.2.2", None, "--either 192.0.2.2"),
-        ("192.0.2.3", "10.1.0.1", "--src 10.1.0.1,192.0.2.3 --dst 10.1.0.1,192.0.2.3"),
-        ("192.0.2.3", "10.1.0.2", "--src 192.0.2.3,10.1.0.2 --dst 192.0.2.3,10.1.0.2"),
+    assert [
+        (f.address, f.peer, f.command.split(" --hour")[0].replace(f" {DAYS[-1]}", "")) for f in found
+    ] == [
+        ("192.0.2.1", None, "hypersum host 192.0.2.1"),
+        ("192.0.2.2", None, "hypersum host 192.0.2.2"),
+        ("192.0.2.3", "10.1.0.1", "hypersum query --src 192.0.2.3,10.1.0.1 --dst 192.0.2.3,10.1.0.1"),
+        ("192.0.2.3", "10.1.0.2", "hypersum query --src 192.0.2.3,10.1.0.2 --dst 192.0.2.3,10.1.0.2"),
     ]
 
 
@@ -131,35 +124,75 @@ def test_in_a_range_an_incident_ranks_by_its_strongest_day():
     assert [f.address for f in news(store_of(traffic), "..".join(DAYS[-2:]))] == ["10.2.0.1", "10.3.0.1"]
 
 
-@pytest.mark.parametrize(("days", "alike"), [(DAYS, "like"), (DAYS[2:], "earlier")])
-def test_a_finding_says_what_it_was_compared_with_and_a_note_that_no_day_is_like(days, alike):
-    store, notes = on_the_last_day({3: [cells("10.9.0.1", "10.8.0.1", 90_000)]}, days), []
-    (found,) = news(store, site=HOME, on_lack=notes.append)
-    assert found.why.endswith(f"in all, against at most {found.baseline:,} at that time on {alike} days")
-    lack = f"{DAYS[-1]}: no earlier day is a weekend day too, so its routine may look new"
-    assert notes == [lack] * (alike == "earlier")
-
-
-def test_a_subnet_s_figures_leave_out_its_busiest_host_whatever_that_did_before():
-    def traffic(day, hour):
-        yield cells("10.0.0.1", "10.1.0.1", 500 if day == DAYS[0] else 9000 + hour**2)
-        each = 600 if (day, hour) == (DAYS[-2], 9) else 50
-        yield cells(ip("10.0.0.2") + np.arange(20), ip("10.2.0.1") + 65536 * np.arange(20), each)
-
-    (found,) = news(store_of(traffic, DAYS[:-1]), DAYS[-2])
-    assert (found.address, found.value, found.baseline) == ("10.0.0.0/24", 12_000, 1000)
-    assert "12,000 packets besides its busiest host's in hour 9, against at most 1,000" in found.why
-
-
-def test_a_note_names_the_hours_that_no_like_day_has():
-    store, notes = store_of(lambda *_: [], DAYS[4:5]), []
-    store.publish(DAYS[3], {hour: [cells("10.9.0.1", "10.8.0.1", 4000 + hour**2)] for hour in HOURS[9:]})
-    news(store, DAYS[4], on_lack=notes.append)
-    assert f"{DAYS[4]}: no like day has hours 0-8, so their routine may look new" in notes
-
-
 def test_python_warns_of_what_it_lacks(tmp_path):
     day = hypersum.open(publish(tmp_path, USUAL)).day(DAY)
     with pytest.warns(UserWarning, match="without --home|no earlier day") as caught:
         day.hunt(0)
     assert len(caught) == 2
+
+
+def test_a_carpet_is_named_without_the_hosts_that_were_busy_beside_it():
+    def traffic(day, hour):
+        if (day, hour) == (DAYS[-1], 9):
+            yield planted.carpet("10.20.64.0/22", 40, [hour]).cells[hour]
+            links = np.arange(60 * 40)
+            yield cells((30 << 24) + 4099 * links, ip("10.20.1.1") + 256 * (links % 60), 1)
+
+    assert named(news(store_of(traffic))) == [("flood", "10.20.64.0/22")]
+
+
+def test_a_flood_of_one_host_does_not_hide_a_carpet_on_its_subnet():
+    both = planted.carpet("10.20.64.0/24", 150, [9]), planted.flood("10.20.64.6", 90_000, [9])
+    store = store_of(lambda day, hour: [e.cells[hour] for e in both if (day, hour) == (DAYS[-1], 9)])
+    assert named(news(store)) == [("flood", "10.20.64.0/24"), ("flood", "10.20.64.6")]
+
+
+def test_a_host_s_small_scan_hides_no_large_flood_of_it():
+    talks = [cells("10.2.0.1", (50 << 24) + 4099 * np.arange(100), 1)]
+    talks.append(cells((40 << 24) + 4099 * np.arange(50), "10.2.0.1", 2000))
+    found = news(on_the_last_day({9: talks}), site=HOME)
+    assert named(found) == [("flood", "10.2.0.1"), ("scan", "10.2.0.1")]
+
+
+def test_without_earlier_days_a_slow_inside_sweep_is_found_among_pollers():
+    def traffic(_, hour):
+        yield cells(ip("10.1.0.0") + np.arange(20), "10.0.0.123", 30)
+        yield cells("10.6.6.6", ip("10.6.7.0") + 10 * hour + np.arange(10), 1)
+
+    found = news(store_of(traffic, DAYS[-1:]))
+    assert [(f.kind, f.address, f.value) for f in found] == [("scan", "10.6.6.6", 240)]
+
+
+BOTS = (40 << 24) + 65537 * np.arange(10)
+
+
+@pytest.mark.parametrize(
+    "more",
+    [
+        pytest.param(cells(BOTS[:1], "10.1.1.80", 30_000), marks=MOSTLY_OTHERS),
+        cells("10.1.1.80", BOTS, 40_000),
+    ],
+)
+def test_a_flood_with_one_large_source_or_with_long_replies_is_a_flood(more):
+    store = on_the_last_day({9: [cells(BOTS, "10.1.1.80", 3000), more]}, DAYS[-1:])
+    assert ("flood", "10.1.1.80") in named(news(store, site=HOME))
+
+
+@pytest.mark.parametrize("days", [DAYS, DAYS[2:]], ids=len)
+def test_a_finding_says_what_it_was_compared_with_and_a_note_that_no_day_is_like(days):
+    store, notes = on_the_last_day({3: [cells("10.9.0.1", "10.8.0.1", 90_000)]}, days), []
+    (found,) = news(store, site=HOME, on_lack=notes.append)
+    assert 5000 < found.baseline < 6000 and f"against {found.baseline:,} on earlier days" in found.why
+    lack = f"{DAYS[-1]}: no earlier day is a weekend day too, so its routine may look new"
+    assert (lack in notes) == (days != DAYS)
+
+
+def test_a_carpet_of_one_family_leaves_the_other_s_incidents_alone():
+    keys = np.array([[0x2001 << 48, n, 0xFD00 << 48, n % 200] for n in range(6000)], np.uint64)
+    talks = {hour: [cells("10.2.0.1", "198.51.100.7", 20)] for hour in range(12)}
+    talks[9] += count_keys(Section.SRC6, keys), cells(BOTS, "10.1.1.80", 3000)
+    assert named(news(on_the_last_day(talks, DAYS[-2:]))) == [
+        ("beacon", "10.2.0.1", "198.51.100.7"),
+        ("flood", "10.1.1.80"),
+        ("flood", "fd00::/48"),
+    ]

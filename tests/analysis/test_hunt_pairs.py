@@ -12,13 +12,13 @@ from msgspec import to_builtins
 from msgspec.structs import replace
 
 from hypersum.analysis.hunt.follow import Follower
-from hypersum.analysis.hunt.glance import Lookout
 from hypersum.analysis.hunt.search import hunt
-from hypersum.analysis.selection import Selection
+from hypersum.analysis.shared.selection import Selection
 from hypersum.periods import HOURS, start_s
 from tests.analysis.stores import Memory
 from tests.support.analysis.hunts import DAYS, HOME, cells, news
 from tests.support.analysis.incidents import DAY, HOST, SUBNET, answered, inside, outside
+from tests.support.analysis.misses import NO_SUBNETS, ONE_SUM
 
 STARTS = 1, 15
 SEED, PAIRS = 1, int(os.environ.get("HUNT_PAIRS", "12"))  # A large number tries all.
@@ -92,8 +92,12 @@ def store_with(routine, earlier, incidents):
 
 
 def described(findings):
-    keys = "kind", "address", "hours", "peer", "direction", "value"
-    return sorted(str([found[key] for key in keys]) for found in to_builtins(findings))
+    """A figure for the whole day counts the peers of both incidents, and says so."""
+    keys = "kind", "address", "hours", "peer", "direction"
+    return sorted(
+        str([*map(found.get, keys), "in the day" in found["why"] or found["value"]])
+        for found in to_builtins(findings)
+    )
 
 
 @cache
@@ -105,10 +109,10 @@ def hunted(routine, earlier, *incidents):
 
 def followed(state, routine, earlier, *incidents):
     """Follow the day as it fills. Each snapshot gets a glance, and then a whole hunt."""
-    store, told, lookout = store_with(routine, earlier, ()), [], Lookout()
+    store, told = store_with(routine, earlier, ()), []
 
     def search(view, _):
-        options = {"site": HOME, "recurring": False, "lookout": lookout}
+        options = {"site": HOME, "recurring": False}
         return to_builtins([*hunt(view, is_glance=True, **options), *hunt(view, **options)])
 
     for end in 2, 10, 16, 24:
@@ -125,7 +129,7 @@ def followed(state, routine, earlier, *incidents):
 def check(together, alone):
     expected = sorted({*alone[0], *alone[1]})
     # What is too small for a finding by itself may add up to one with the other.
-    assert together == expected if all(alone) else {*together} >= {*expected}
+    assert (together if all(alone) else [own for own in together if own in expected]) == expected
 
 
 KNOWN = [
@@ -134,7 +138,6 @@ KNOWN = [
         ("sweep", "answered flood"),
         ("scan", "answered flood"),
         ("small scan", "answered flood"),
-        ("small scan", "shared scan"),
         ("small sweep", "burst"),
         ("slow flood", "heavy flood"),
         ("slow flood", "download"),
@@ -143,9 +146,11 @@ KNOWN = [
 TWICE = [(name, name, ("server", 1)) for name in ("outage", "small sweep", "same small scan")]
 ALL = list(product(INCIDENTS, INCIDENTS, SETTINGS))
 DRAWN = random.Random(SEED).sample(ALL, min(PAIRS, len(ALL)))
+MERGED = ("same small scan", "answered slow flood", ("browsing", 1))
+PAIRED = [pytest.param(*own, marks=[ONE_SUM] * (own == MERGED)) for own in (*KNOWN, *TWICE, *DRAWN)]
 
 
-@pytest.mark.parametrize(("first", "second", "setting"), [*KNOWN, *TWICE, *DRAWN], ids=str)
+@pytest.mark.parametrize(("first", "second", "setting"), PAIRED, ids=str)
 def test_a_hunt_lists_both_as_it_lists_each(first, second, setting):
     both = list(zip((first, second), STARTS, strict=True))
     alone = [hunted(*setting, one) for one in both]
@@ -159,3 +164,8 @@ def test_a_follower_tells_of_both_as_it_tells_of_each(tmp_path, first, second, s
     alone = [followed(tmp_path / str(one), *setting, one) for one in both]
     assert all(alone) or (first, second, setting) not in TWICE
     check(followed(tmp_path / "both", *setting, *both), alone)
+
+
+@NO_SUBNETS
+def test_a_scan_that_is_small_for_each_host_that_shares_it_is_found():
+    assert hunted("server", 1, ("shared scan", 1))

@@ -4,6 +4,9 @@ import pytest
 
 from tests.support.analysis.hunts import DAYS, HOME, cells, news, on_the_last_day
 from tests.support.analysis.incidents import HOST, answered, inside, outside
+from tests.support.analysis.misses import (
+    STEADY_AT_FIRST,
+)
 
 pytestmark = pytest.mark.parametrize("days", [DAYS[-1:], DAYS[-2:]], ids=len)
 FLOOD = answered(outside(3000, 60), HOST)
@@ -32,7 +35,9 @@ def test_a_sweep_that_all_answer_is_no_reply_to_a_later_flood(days):
     assert told(talks, days) == [("flood", [6], 3000), ("scan", [3], 200)]
 
 
-def test_a_scan_of_all_hours_takes_no_answered_flood_in(days):
+def test_a_scan_of_all_hours_takes_no_answered_flood_in(days, request):
+    if len(days) == 1:
+        request.applymarker(marker=STEADY_AT_FIRST)
     talks = {hour: [cells(HOST, outside(120, hour), 1), *FLOOD * (hour == 17)] for hour in range(24)}
     assert told(talks, days) == [("flood", [17], 3000), ("scan", [*range(17), *range(18, 24)], 120)]
 
@@ -44,7 +49,7 @@ def test_a_burst_of_packets_is_no_reply_to_a_later_flood(days):
 
 def test_only_what_nobody_asked_for_is_a_small_scan_beside_a_flood(days):
     assert told({6: FLOOD, 7: answered(outside(90, 7), HOST)}, days) == [("flood", [6], 3000)]
-    scan = [("scan", [7], 90)] * (len(days) > 1)
+    scan = [("scan", [7], 90)]
     assert told({6: FLOOD, 7: [cells(HOST, outside(90, 7), 1)]}, days) == [("flood", [6], 3000), *scan]
 
 

@@ -16,7 +16,8 @@ def test_a_service_that_moves_within_its_subnet_is_no_beacon_of_its_own_clients(
     def traffic(day, hour):
         yield cells(*((caller, called) if day == DAYS[-1] else (HOST, "198.51.100.1")), 12)
 
-    assert named(news(store_of(traffic), site=HOME)) == [("beacon", caller, called)] * is_news
+    silent = [("change", HOST)] * (caller != HOST)
+    assert named(news(store_of(traffic), site=HOME)) == [("beacon", caller, called)] * is_news + silent
 
 
 @pytest.mark.parametrize("changes_at", [0, 6])

@@ -6,9 +6,9 @@ from ipaddress import ip_address
 
 import pytest
 
-from hypersum.analysis.addresses import words_of
-from hypersum.analysis.labels import Labels
 from hypersum.analysis.query.groups import Groups
+from hypersum.analysis.reader.labels import Labels
+from hypersum.analysis.shared.addresses import words_of
 
 
 def names(path, addresses):

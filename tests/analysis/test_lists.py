@@ -6,11 +6,11 @@ import shlex
 
 import pytest
 
-from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.labels import Labels
 from hypersum.analysis.lists import plain, reader
 from hypersum.analysis.lists.reader import AmbiguousList
 from hypersum.analysis.query.stats import parse_zones
+from hypersum.analysis.reader.labels import Labels
+from hypersum.analysis.shared.addresses import Addresses
 from hypersum.errors import HypersumError
 from tests.support.analysis.lists import read, save, short
 

@@ -5,8 +5,8 @@ from itertools import permutations
 
 import pytest
 
-from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.lists.reader import AmbiguousList, passed_over
+from hypersum.analysis.shared.addresses import Addresses
 from hypersum.errors import HypersumError
 from tests.analysis.stores import publish
 from tests.support.analysis.commands import run

@@ -3,15 +3,17 @@
 import json
 import warnings
 from collections import Counter
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 import hypersum
 from hypersum.analysis.hunt.search import hunt
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.kept.captures import Kept
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.build import build
 from hypersum.errors import HypersumError, NotFound
 from hypersum.periods import start_s
@@ -81,11 +83,11 @@ def test_a_day_judges_its_new_links_by_its_own_version(store):
 def test_a_wait_for_bytes_moves_the_earlier_hours_along(store, monkeypatch):
     source = open_source(store)
     old, new = (source.manifest(DAY, version=version) for version in (1, 2))
-    answers = iter([replace(old, measured=replace(old.measured, cutoff=0))])
+    answers = iter([replace(old, table=replace(old.table, cutoff=0))])
     monkeypatch.setattr(source, "manifest", lambda *_, **__: next(answers, old))
-    monkeypatch.setattr(source, "next_measured", lambda _: new, raising=False)
+    monkeypatch.setattr(source, "next_measured", lambda _: new)
     view = View.open(source, Selection.parse(f"{DAY}T14", new_since="6h"))
-    assert (view.totals().packets, view.measured(may_move=True).totals().packets) == (5, 0)
+    assert (view.totals().packets, view.completed(may_move=True).totals().packets) == (5, 0)
 
 
 def test_a_hunt_looks_each_day_up_once(store, monkeypatch):
@@ -185,4 +187,41 @@ def test_a_finding_of_a_superseded_version_names_it_in_its_command(tmp_path):
 def test_verifying_a_tap_does_not_vouch_for_the_day(store):
     done = run(store, f"verify {DAY} --tap west")
     assert done.stdout == f"{DAY} version 2: the 7 packets of west match 1 receipt\n"
-    assert "tiles were not read" in done.stderr
+    assert "links were not read" in done.stderr
+
+
+@pytest.mark.parametrize(
+    ("line", "expired"),
+    [
+        ("drill DAY --by src,dst,service,tap,hour", 0),
+        ("drill DAY --by src,service --tap west", 0),
+        ("drill DAY --by src --sort opens", 0),
+        ("drill DAY --by src --sort accepts", 0),
+        ("drill DAY --by src --count bytes", 0),
+        ("drill DAY --by src,tap", 2),
+        ("query DAY --tap tap --tap west", 2),
+        ("stats DAY --tap west", 2),
+        (f"diff {BEFORE} --against DAY --tap tap", 2),
+        (f"diff {BEFORE} --against DAY --count bytes", 0),
+        ("query DAY --by-tap", 0),
+        ("top DAY --by src-bytes", 0),
+        ("host 10.9.9.9 DAY --bytes", 0),
+        ("minutes DAY", 0),
+        ("rates DAY --each hour", 0),
+    ],
+)
+def test_a_command_that_needs_the_table_reads_the_later_version_with_one(store, monkeypatch, line, expired):
+    """Version 1 is replaced before it has a table. Without their captures, more questions need one."""
+
+    def answer(first):
+        monkeypatch.setattr(
+            Folder, "manifest", lambda own, day, **how: first if day == DAY else stored(own, day, **how)
+        )
+        return read(store, line.replace("DAY", DAY))
+
+    source, stored = open_source(store), Folder.manifest
+    old, new = (replace(source.manifest(DAY, version=version), expired=expired) for version in (1, 2))
+    monkeypatch.setattr(Folder, "next_measured", lambda *_: new)
+    if expired:
+        monkeypatch.setattr(Kept, "plan", Mock(side_effect=NotFound("the captures are no longer kept")))
+    assert answer(replace(old, table=replace(old.table, cutoff=0))) == answer(new) != []

@@ -11,23 +11,24 @@ import msgspec
 import numpy as np
 import pytest
 
-from hypersum.analysis import asking, requests, scan
-from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.hunt.events import Day, Frame
 from hypersum.analysis.hunt.survey import Survey
+from hypersum.analysis.jobs import requests, scan, scan_slices, scanning, summaries
+from hypersum.analysis.jobs.reductions import Compare, Histogram, Summarize, Tabulate, Take, Tally
+from hypersum.analysis.jobs.requests import run_job
+from hypersum.analysis.jobs.scan import Recipe, Scan
+from hypersum.analysis.jobs.scanning import Scans
 from hypersum.analysis.query.distributions import fitted
 from hypersum.analysis.query.host import host
 from hypersum.analysis.query.stats import stats
 from hypersum.analysis.query.top import top
-from hypersum.analysis.recent import Recent
-from hypersum.analysis.reductions import Compare, Histogram, Summarize, Tabulate, Take, Tally
-from hypersum.analysis.requests import run_job
-from hypersum.analysis.rows import look_up
-from hypersum.analysis.scan import Recipe, Scan, Scans
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.sites import Here
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.reader import asking
+from hypersum.analysis.reader.sites import Here
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.recent import Recent
+from hypersum.analysis.shared.rows import look_up
+from hypersum.analysis.shared.selection import Selection
 from hypersum.errors import HypersumError, NotFound
 from hypersum.matrix.cells import Cells, add, concatenate, count_keys
 from hypersum.matrix.keys import Section
@@ -64,7 +65,7 @@ def test_a_scan_that_is_too_large_is_split_and_stays_exact(hours, monkeypatch, b
     store, sizes = Memory().publish(DAY, hours), []
     monkeypatch.setattr(scan, "SCAN_CELLS", 20_000)
     monkeypatch.setattr(
-        scan, "concatenate", lambda parts: sizes.append(sum(map(len, parts))) or concatenate(parts)
+        scan_slices, "concatenate", lambda parts: sizes.append(sum(map(len, parts))) or concatenate(parts)
     )
     total, mask = add([hours[hour][0] for hour in range(3)]), (2**32 - 2 ** (32 - bits)) * (2**32 + 1)
     expected = count_keys(Section.SRC4, total.keys & np.uint64(mask), total.counts)
@@ -88,7 +89,7 @@ def test_a_scan_lets_go_of_its_slices_without_waiting_for_the_garbage_collector(
 
     gc.disable()
     try:
-        assert scan.evaluate(Recipe(Section.SRC4, Take(), min_packets=0), Scan(WHOLE, REFS), fetch).found
+        assert scanning.evaluate(Recipe(Section.SRC4, Take(), min_packets=0), Scan(WHOLE, REFS), fetch).found
         assert [kept() for kept in fetched] == [None]
     finally:
         gc.enable()
@@ -157,10 +158,6 @@ def test_prefixes_are_looked_up_to_the_ends_of_the_key_space(section, bits):
     assert found.degree.tolist() == [list(map(len, row)) for row in inside]
 
 
-def survey(hours):
-    return Survey(Frame((Day(0, False, hours),), hours, Addresses(), 0.1))
-
-
 def test_a_long_list_of_sources(hours):
     store, total = Memory(tile_cells=50_000).publish(DAY, hours), add([cells for (cells,) in hours.values()])
     view = view_of(store, src=[f"0.0.{n >> 8}.{n & 255}" for n in range(0, 600, 2)])
@@ -175,14 +172,14 @@ def test_a_small_tile_is_sliced_once_for_a_short_list(hours, monkeypatch):
     assert_same(view, total[(total.keys[:, 0] >> 32) % 20 == 0])
     assert len(reads) == 1
     monkeypatch.setattr(scan, "SCAN_CELLS", 4000)  # Several cuts then fall in one gap.
-    monkeypatch.setattr(scan, "SLICE_BYTES", 2**30)
+    monkeypatch.setattr(scan_slices, "SLICE_BYTES", 2**30)
     assert_same(view_of(store, src=["0.0.0.0", "0.0.2.0"]), total[(total.keys[:, 0] >> 32) % 512 == 0])
 
 
 def test_a_scan_of_small_tiles_may_be_cut_between_the_rows_of_a_short_list(hours, monkeypatch):
     store, total = Memory().publish(DAY, hours), add([hours[hour][0] for hour in range(3)])
     monkeypatch.setattr(scan, "SCAN_CELLS", 20_000)
-    monkeypatch.setattr(scan, "SLICE_BYTES", 10**7)
+    monkeypatch.setattr(scan_slices, "SLICE_BYTES", 10**7)
     view = view_of(store, hour="0-2", src=["0.0.0.0", "0.0.2.0"])
     assert_same(view, total[(total.keys[:, 0] >> 32) % 512 == 0])
 
@@ -207,7 +204,7 @@ def answer(request, slicer, node=""):
         pack(WHOLE, (REFS[0] * (scan.MAX_SLICES * scan.MAX_LAYERS + 1),), Take()),
         pack(WHOLE, REFS, Take(10**9)),
         pack(WHOLE, REFS, Take(), times=scan.MAX_SCANS + 1),
-        pack(WHOLE, REFS, survey((99,))),
+        pack(WHOLE, REFS, Survey(Addresses(), 0)),
     ],
     ids=range(9),
 )
@@ -224,7 +221,7 @@ def test_a_damaged_request_gets_an_answer_or_a_refusal():
         Tally(3),
         Tabulate(),
         Compare(),
-        survey(tuple(range(24))),
+        Survey(Addresses()),
     ]
     chosen, rng, answered = Selection.parse(DAY, dst=["0.0.0.0/27"], rollup="31"), random.Random(0), 0
     for _ in range(3000):
@@ -270,7 +267,7 @@ def test_a_node_remembers_costly_scans_within_its_bound_and_never_a_check(hours,
     asked = [pack(((b"\x01", b"\x01\0\0\0" + bytes([n])),), REFS, Take(1)) for n in range(99)]
     assert [reads_for(request) for request in (*asked, asked[-1], asked[0])] == [1] * 99 + [0, 1]
     monkeypatch.setattr(requests, "_answers", Recent(2**30))
-    check = scan.Check(view_of(store).pages()[0].tiles[0], {}).encoded()
+    check = summaries.Check(view_of(store).pages()[0].tiles[0], {}).encoded()
     assert [reads_for(check), reads_for(check)] == [1, 1]
 
 

@@ -5,8 +5,9 @@ import tracemalloc
 import numpy as np
 import pytest
 
-from hypersum.analysis import asking, sweep
-from hypersum.analysis.reductions import Compare
+from hypersum.analysis.jobs import sweep
+from hypersum.analysis.jobs.reductions import Compare
+from hypersum.analysis.reader import asking
 from hypersum.matrix.keys import Section
 from tests.analysis.stores import ipv4_cells
 from tests.support.analysis.fleet import DAY, Fleet, opened

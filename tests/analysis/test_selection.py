@@ -5,10 +5,10 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.notation import address_text
-from hypersum.analysis.selection import Rollup, Selection
-from hypersum.analysis.times import days_text, hours_text, parse_hours, parse_time
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.notation import address_text
+from hypersum.analysis.shared.selection import Lengths, Rollup, Selection
+from hypersum.analysis.shared.times import days_text, hours_text, parse_hours, parse_time
 from hypersum.errors import HypersumError
 
 
@@ -59,7 +59,10 @@ def test_nonsense_is_refused(options):
 def test_ranges_include_both_ends():
     selection = Selection.parse("2026-12-31..2027-01-02", hour="9-11,23", rollup="24")
     assert selection.days == ("2026-12-31", "2027-01-01", "2027-01-02")
-    assert (selection.hours, selection.rollup) == ((9, 10, 11, 23), Rollup.both(24, 128))
+    assert (selection.hours, selection.rollup) == (
+        (9, 10, 11, 23),
+        Rollup(Lengths(24, 128), Lengths(24, 128)),
+    )
 
 
 def test_spans_and_lists_of_days():

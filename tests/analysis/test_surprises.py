@@ -7,8 +7,8 @@ import sys
 import pytest
 from msgspec.structs import replace
 
-from hypersum.analysis import addresses
 from hypersum.analysis.kept.conditions import Conditions
+from hypersum.analysis.shared import addresses
 from hypersum.errors import HypersumError
 from hypersum.store.folder import Folder
 from tests.analysis.stores import publish

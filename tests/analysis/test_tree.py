@@ -13,9 +13,8 @@ import numpy as np
 import pytest
 from msgspec.structs import astuple
 
-from hypersum.analysis import asking, requests, scan_plans, sweep, teams
-from hypersum.analysis.addresses import ends_of
 from hypersum.analysis.hunt.search import hunt
+from hypersum.analysis.jobs import requests, scan_plans, sweep, teams
 from hypersum.analysis.lists.reader import entries
 from hypersum.analysis.query.diff import largest_changes
 from hypersum.analysis.query.distributions import distributions
@@ -24,11 +23,13 @@ from hypersum.analysis.query.seen import seen
 from hypersum.analysis.query.series import series
 from hypersum.analysis.query.stats import stats
 from hypersum.analysis.query.top import top
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.sites import Here
-from hypersum.analysis.store import open_source
-from hypersum.analysis.threads import cancel_check, each
-from hypersum.analysis.view import View
+from hypersum.analysis.reader import asking
+from hypersum.analysis.reader.sites import Here
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.addresses import ends_of
+from hypersum.analysis.shared.selection import Selection
+from hypersum.analysis.shared.threads import cancel_check, each
 from hypersum.client.net.hedged_call import Race, Suspects
 from hypersum.client.net.transport import Transport
 from hypersum.errors import HypersumError, Unavailable

@@ -3,7 +3,7 @@
 import pytest
 
 import hypersum
-from hypersum.analysis.store import open_source
+from hypersum.analysis.reader.store import open_source
 from hypersum.build import build
 from hypersum.errors import HypersumError
 from tests.client.commands import Traffic, json_lines, run

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from hypersum.analysis.store import open_source
+from hypersum.analysis.reader.store import open_source
 from hypersum.build import build
 from hypersum.deploy import local
 from hypersum.work.crew import Crew

@@ -13,7 +13,7 @@ from select import select
 
 import pytest
 
-from hypersum.analysis.store import open_source
+from hypersum.analysis.reader.store import open_source
 from hypersum.build import build
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan.pages import tiles_of
@@ -119,7 +119,7 @@ def test_a_folder_that_has_lost_its_catalog_is_not_taken_for_a_new_one(spool, st
 def test_runs_that_publish_nothing_take_no_more_room(spool, store):
     write(spool / "bad.pcap", OTHER.corrupt())
     counts = [build([spool], store).refused and len(list(store.glob("blobs/*/*"))) for _ in range(3)]
-    assert counts == [2, 2, 2]  # The leaves of packets, and those of bytes and services.
+    assert counts == [2, 2, 2]  # The leaves of the links, and those of the table.
 
 
 @pytest.mark.parametrize("piped", [False, True])

@@ -94,6 +94,17 @@ def ppi(link, frame, fields=b""):
     return struct.pack("<2xHI", 8 + len(fields), link) + fields + frame
 
 
+def juniper(packet, flags=0x80):
+    """With the flag 2, a protocol's number stands for the Ethernet header."""
+    extensions = b"\0\6\3\1\1\6\1\x0e" if flags & 0x80 else b""
+    bare = struct.pack("<I", 2 if packet[0] >> 4 == 4 else 6) + packet
+    return b"MGC" + bytes([flags]) + extensions + (bare if flags & 2 else ethernet(packet))
+
+
+def pktap(link, frame):
+    return struct.pack("<III", 108, 1, link).ljust(108, b"\0") + frame
+
+
 # Each is a link type, and the way to wrap an IP packet for it.
 LINKS = {
     "ethernet": (1, ethernet),
@@ -143,6 +154,12 @@ LINKS = {
     "ppp": (9, ppp),
     "ppp-compressed": (9, lambda p: ppp(p)[1:]),
     "ppp-hdlc": (50, lambda p: b"\xff\x03" + ppp(p)),
+    "juniper": (178, juniper),
+    "juniper-bare": (178, lambda p: juniper(p, 0x83)),
+    "juniper-plain": (178, lambda p: juniper(p, 1)),
+    "pktap": (258, lambda p: pktap(1, ethernet(p))),
+    "pktap-149": (149, lambda p: pktap(1, ethernet(p))),
+    "enc": (109, lambda p: struct.pack("<I8x", 2 if p[0] >> 4 == 4 else 24) + p),
     "bare-pppoe": (51, lambda p: pppoe(ppp(p))[2:]),
     "cisco-hdlc": (104, lambda p: b"\x0f\0" + typed(p)),
     "cisco-hdlc-mpls": (104, lambda p: b"\x8f\0" + mpls(p)),

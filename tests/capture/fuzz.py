@@ -16,7 +16,9 @@ import sysconfig
 import tempfile
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from itertools import cycle
 from pathlib import Path
 from unittest import mock
@@ -25,11 +27,12 @@ import numpy as np
 
 import hypersum
 from hypersum.capture import parallel
+from hypersum.capture.compression import codec_of
 from hypersum.capture.evidence import PcapngWriter
 from hypersum.capture.pieces import NoHandOver, count_piece
 from hypersum.capture.records import DETAIL
 from hypersum.capture.sample import SAMPLE_MARKS
-from hypersum.capture.window import Position, Sampler, Window
+from hypersum.capture.window import NOTES, Position, Sampler, Window
 from hypersum.errors import Refused
 from hypersum.native import _loops
 from tests.capture import counting, forms
@@ -122,17 +125,38 @@ def walk_exactly(rng, files):
         "qqQq", link, rng.choice([0, 40]), rng.choice([1, 2**20, 10**6]), rng.choice([0, -9, 2**63 - 1])
     )
     exact = [np.frombuffer(each, np.uint8).copy() for each in (data, interfaces * rng.choice([1, 2]))]
-    results, trust, noted = [], rng.randrange(3), len(data) % 2
-    for details in np.empty(0, DETAIL), np.empty(limit, DETAIL):  # Asking for them rules out every short cut.
+    trust = rng.randrange(3)
+    compare_walks(data, format, big, limit, exact, trust, is_mirror=False)
+    if len(data) % 3 == 0:  # A mirror takes no short cut, so it can't stand for that walk.
+        compare_walks(data, format, big, limit, exact, trust, is_mirror=True)
+
+
+def compare_walks(data, format, big, limit, exact, trust, is_mirror):
+    """A walk gives the same with and without details, and with and without short cuts."""
+    results, described, noted = [], [], len(data) % 2
+    notes = NOTES * noted
+    for room, is_plodding in (0, False), (limit, False), (limit, True):
+        described.append(details := np.zeros(room, DETAIL))
         filled, sampler = Window(Position(), 1, noted=noted).filled.copy(), Sampler(SAMPLE_MARKS + 1)
-        outputs = [np.zeros(limit * words, np.uint64) for words in (12, 1 + noted, 1 + noted, 4 + noted)]
+        outputs = [np.zeros(limit * words, np.uint64) for words in (12, 1 + notes, 1 + notes, 4 + notes)]
         stop, at, size, _ = _loops.walk(
-            format, big, 0, limit, *exact, details, filled, *outputs, sampler.data, trust
+            format,
+            big,
+            0,
+            limit,
+            *exact,
+            details,
+            filled,
+            *outputs,
+            sampler.data,
+            trust,
+            is_mirror,
+            is_plodding,
         )
         results.append(
             (stop, at, stop and size, sampler.sample(), [array.tobytes() for array in (filled, *outputs)])
         )
-    assert results[0] == results[1], data.hex()
+    assert results[0] == results[1] == results[2] and (described[1] == details).all(), data.hex()
     packets = int(filled[:3].sum())
     assert 0 <= at <= len(data) and packets <= limit and (stop == 0) == (packets == limit)
     for start, frame_at, captured, *_ in details[:packets].tolist():
@@ -182,9 +206,10 @@ def read_in_pieces(rng, files):
     data = mutate(rng, rng.choice(files)) + rng.choice(
         [b"", b"", bytes(rng.randrange(99)), b"9 packets captured\n"]
     )
-    whole = counting.outcome(data)
+    whole, is_compressed = counting.outcome(data), codec_of(data)
     compress = rng.choice([bytes, bytes, forms.COMPRESSORS["gzip"], forms.COMPRESSORS["zstd"]])
     data = compress(data)
+    whole = counting.outcome(data) if is_compressed else whole  # What is compressed twice is refused.
     cuts = [rng.randint(0, len(data)) for _ in range(rng.randint(1, 4))]
     with suppress(NoHandOver):
         assert counting.outcome(data, cuts) == whole, (data.hex(), cuts)
@@ -206,14 +231,21 @@ def fuzz(seed, more):
     return outcomes
 
 
+def build_sanitized(native):
+    """Replace the module in this folder. Compiling takes longer than a short run, and far longer with -O2."""
+    compiler = ["cc", "-O1", "-g1", "-fsanitize=address,undefined", "-fno-sanitize-recover", "-fPIC"]
+    run, include = partial(subprocess.run, cwd=native, check=True), sysconfig.get_paths()["include"]
+    sources = sorted(native.glob("*.c"), key=lambda source: -source.stat().st_size)
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        list(pool.map(run, ([*compiler, f"-I{include}", "-c", source] for source in sources)))
+    run([*compiler, "-shared", *native.glob("*.o"), "-o", Path(_loops.__file__).name])
+
+
 def run_sanitized(*arguments):
     """Run Python with these arguments on a sanitized build of the package."""
     with tempfile.TemporaryDirectory() as folder:
         package = shutil.copytree(Path(hypersum.__file__).parent, Path(folder, "hypersum"))
-        native = package / "native"
-        flags = ["-O2", "-g", "-fsanitize=address,undefined", "-fno-sanitize-recover", "-shared", "-fPIC"]
-        include, module = sysconfig.get_paths()["include"], native / Path(_loops.__file__).name
-        subprocess.run(["cc", *flags, f"-I{include}", *native.glob("*.c"), "-o", module], check=True)
+        build_sanitized(package / "native")
         environment = {
             "PYTHONPATH": os.pathsep.join([folder, str(Path(__file__).parents[2])]),
             "LD_PRELOAD": subprocess.check_output(["cc", "-print-file-name=libasan.so"], text=True).strip(),

@@ -25,7 +25,8 @@ def test_the_walk_and_the_decoders_stay_inside_their_buffers():
         pytest.skip("the C compiler has no AddressSanitizer")
     run_sanitized(
         "-c",
-        "from tests.capture import fuzz, fuzz_decoders;"
+        "from tests.capture import fuzz, fuzz_decoders, fuzz_piles;"
+        "fuzz_piles.fuzz(2, 40);"
         "fuzz.fuzz(2, lambda outcomes: outcomes.total() < 200);"
         "fuzz_decoders.fuzz(2, lambda outcomes: outcomes['sound'] < 8)",
     )

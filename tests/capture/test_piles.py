@@ -10,6 +10,7 @@ from hypothesis import strategies as st
 from hypersum.capture import piles
 from hypersum.matrix.keys import Section
 from hypersum.native import _loops
+from tests.capture import fuzz_piles
 
 WORDS = st.sampled_from([0, 0, 1, 2, 2**32, 2**63, 2**64 - 1])
 
@@ -51,3 +52,20 @@ def test_skewed_traffic_around_a_flood(section):
 def test_buffers_that_do_not_fit_are_refused(loop, words, table, out):
     with pytest.raises(TypeError):
         loop(words, *(np.zeros(size, np.uint64) for size in (table, 8, out)))
+
+
+def test_tallies_give_every_section_of_both_leaves():
+    fuzz_piles.fuzz(1, 60)
+
+
+@pytest.mark.parametrize("loop", [_loops.gather_entries, _loops.sort_entries, _loops.transpose_entries])
+@pytest.mark.parametrize(("words", "entries", "out"), [(2, 8, 8), (1, 8, 9), (4, 12, 6)])
+def test_entries_that_do_not_fit_are_refused(loop, words, entries, out):
+    with pytest.raises(TypeError):
+        loop(words, np.zeros(entries, np.uint64), np.zeros(out, np.uint64))
+
+
+@pytest.mark.parametrize("sizes", [(127, 64, 192), (128, 64, 191), (128, 64), (126, 63, 189)])
+def test_cells_that_do_not_fit_are_refused(sizes):
+    with pytest.raises(TypeError):
+        _loops.fold_entries(1, piles.Fold.ROWS, 0, *(np.ones(size, np.uint64) for size in (3, *sizes)))

@@ -5,9 +5,9 @@ from itertools import cycle
 
 import pytest
 
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.build import build
 from hypersum.errors import Refused
 from hypersum.periods import HOURS, start_s

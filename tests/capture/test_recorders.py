@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from hypersum.analysis.store import open_source
+from hypersum.analysis.reader.store import open_source
 from hypersum.build import build
 from hypersum.capture import records
 from hypersum.errors import HypersumError

@@ -41,7 +41,7 @@ def mark_of(number, packet):
 
 def defined(packets):
     marks = (mark_of(number, packet) for number, packet in enumerate(packets))
-    return sorted(marks, key=lambda mark: (mark.order, mark.number))[:SAMPLE_MARKS]
+    return sorted(marks, key=lambda mark: (mark.rank, mark.time_us, mark.number))[:SAMPLE_MARKS]
 
 
 @pytest.mark.parametrize("count", [1, 63, 129, 3000])

@@ -7,9 +7,9 @@ import sys
 import time
 from collections import Counter
 
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.periods import WHOLE_DAY, start_s
 from tests.capture import forms
 from tests.capture.counting import pairs

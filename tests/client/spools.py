@@ -42,6 +42,9 @@ class NotingCluster:
     def upload_tiny(self, tap, files, _):
         return [None] * len(files)
 
+    def upload_appends(self, tap, appends, _, **__):
+        return [None] * len(appends)
+
     def call(self, call, **_):
         assert call == api.GetStamp()
         return api.Stamp("term", 1, 0, b"id")

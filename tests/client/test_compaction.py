@@ -7,9 +7,9 @@ import pytest
 
 from hypersum.analysis.kept.groups import Group
 from hypersum.analysis.kept.reading import Reading
-from hypersum.analysis.receipts import NotKept, Receipts
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.receipts import NotKept, Receipts
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.client.progress import progress
 from hypersum.deploy import local
 from hypersum.plan.compaction import RUN_APPENDS

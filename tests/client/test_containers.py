@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from hypersum.analysis.store import open_source
+from hypersum.analysis.reader.store import open_source
 from hypersum.build import build
 from hypersum.errors import HypersumError
 from hypersum.paths import real_path

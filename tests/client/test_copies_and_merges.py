@@ -286,6 +286,7 @@ def test_a_source_is_a_merge_until_every_day_of_its_slice_is_deleted(deleted, si
 BEGINNING_ALIKE = {
     "a filter": lambda: [link()[:500] + link()[500::2], link()],
     "a merge with a later thread": lambda: [link(), merged(link(), link(seed=1)[500:])],
+    "itself and then a merge": lambda: [link(), [*link(), *merged(link(), link(seed=1))]],
 }
 
 
@@ -303,14 +304,19 @@ def test_a_merge_is_refused_though_it_begins_as_its_part_does(name, size, rule):
     with_days(scenario)
 
 
+@pytest.mark.parametrize(
+    "rest",
+    [lambda: link(seed=1)[3000:], lambda: link(seed=1), lambda: merged(link()[1:6000], link(seed=1))],
+    ids=["some of its time", "all its time", "all but one of its records"],
+)
 @pytest.mark.parametrize("size", [6000, 2000], ids=["whole", "followed"])
-def test_a_file_that_has_grown_is_no_merge_of_its_beginning_though_they_cross(size):
+def test_a_file_that_has_grown_is_no_merge_of_its_beginning_though_they_cross(size, rest):
     async def scenario(days):
         await follow(days, packets[:6000], size)
         await days.send(wire.pcap(packets))
         await require_all(days, packets)
 
-    packets = [*link()[:6000], *link(seed=1)[3000:]]
+    packets = [*link()[:6000], *rest()]
     with_days(scenario)
 
 

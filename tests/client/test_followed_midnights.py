@@ -28,6 +28,7 @@ def test_a_published_day_is_told_that_its_file_went_on(tap, tmp_path):
 
     for command in ("verify", "--deep"), ("status", "--windows"), ("taps",), ("drill", "--by", "proto"):
         run(command[0], day, *command[1:], *at)
+    assert "only a note" in run("status", day, "--windows", *at).out
     assert tap.link.upload("east", "again", capture.data()).duplicate
     tap.link.rebuild(day)
     run("archive", day, "--to", tmp_path / "archive", *at)

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from hypersum.analysis.store import open_source
+from hypersum.analysis.reader.store import open_source
 from hypersum.periods import day_of, start_s
 from tests.capture.counting import count
 from tests.capture.forms import COMPRESSORS, bulk, bulk_cells

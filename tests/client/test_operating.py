@@ -8,7 +8,7 @@ from importlib import import_module
 import pytest
 import typer
 
-from hypersum.analysis.receipts import NotKept, Receipts
+from hypersum.analysis.reader.receipts import NotKept, Receipts
 from hypersum.cli.main import COMMANDS, make_app
 from hypersum.cli.status import usage_row
 from hypersum.client.cluster import Cluster

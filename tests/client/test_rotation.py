@@ -44,3 +44,20 @@ def test_the_next_files_first_append_lets_the_sign_off_go_first(tap, monkeypatch
         if tap.link.signed:
             break
     assert tap.link.signed == [tap.day] and "b.pcap" not in str(tap.link.sent)
+
+
+def test_closing_a_followed_file_ends_the_wait_for_the_next_scan(tap, monkeypatch):  # noqa: F811
+    follow_the_last_file(tap)
+    tap.watcher.step()
+    tap.watcher.step()
+    slept_s = []
+
+    def close_meanwhile(seconds):
+        slept_s.append(seconds)
+        if len(slept_s) == 2:
+            tap.file.close()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(watch, "time", SimpleNamespace(monotonic=lambda: sum(slept_s), sleep=close_meanwhile))
+        tap.watcher.rest()
+    assert len(slept_s) == 2

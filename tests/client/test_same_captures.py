@@ -10,9 +10,11 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.analysis.query.verify import verify
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.reader import table
+from hypersum.analysis.reader.columns import as_links
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from tests.capture import forms
 from tests.capture.counting import pairs
 from tests.client.commands import Traffic, json_lines, run, write
@@ -100,4 +102,6 @@ def test_each_tap_has_its_own_packets_if_their_files_begin_alike(way, day, tmp_p
         found = Counter({key: n for chunk in view.cells() for key, n in pairs(chunk)})
         assert found == Counter(key[1:] for key in traffic.keys)
         assert sum(source.manifest(day).taps[tap].packets) == 200
+        rows = table.rows(view.reading(column="bytes").where(column="packets"), [])
+        assert found == Counter({key: n for chunk in rows for key, n in pairs(as_links(chunk, "packets"))})
     assert verify(View.open(source, Selection.parse(day)), day, deep=True).problems == []

@@ -77,11 +77,41 @@ def test_files_stay_for_a_stopped_watcher_until_the_operator_says_otherwise(site
     assert sites.rotate(0) == ["3.pcap"]
 
 
-def test_a_watcher_whose_client_file_is_a_new_clusters_keeps_nothing_for_the_old_one(sites):
+@pytest.mark.parametrize("both", [False, True])
+def test_files_stay_for_the_other_clusters_archive(sites, both):
+    def archive(store):
+        watcher = sites.watchers[store]
+        watcher.archived["east"] = {file.key for file in watcher.book("east").here.values()}
+
+    sites.watchers["first.toml"].close()
+    sites.start(sites, "first.toml", remove_sent=True, until_archived=both)
+    sites.start(sites.second, "second.toml", remove_sent=True, until_archived=True)
+    assert len(sites.rotate(3)) == 3
+    archive("first.toml")
+    assert len(sites.rotate(0)) == 3 and len(dict(sites.second.sent)) == 3
+    archive("second.toml")
+    sites.now_s += 60
+    sites.watchers["second.toml"].decide()
+    sites.watchers.pop("second.toml").close()
+    assert sites.rotate(2) == ["4.pcap", "5.pcap"] and not any("BEFORE" in note for note in sites.notes)
+
+
+def test_files_that_stay_for_the_other_clusters_archive_give_way_loudly(sites, monkeypatch):
+    sites.start(sites.second, "second.toml", remove_sent=True, until_archived=True)
+    assert len(sites.rotate(3)) == 3
+    sites.watchers.pop("second.toml").close()
+    usage = shutil.disk_usage(sites.folder)._replace(free=0)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    assert sites.rotate(0) == ["3.pcap"] and sum("removed BEFORE" in note for note in sites.notes) == 2
+
+
+def test_a_client_file_of_the_same_path_ends_no_other_clusters_claim(sites):
     sites.rotate(1)
     sites.watchers["first.toml"].close()
-    sites.start(sites.second, "first.toml", remove_sent=True)
-    assert sites.rotate(2) == ["3.pcap"]
+    sites.start(sites.second, "first.toml", remove_sent=True)  # As in another container.
+    assert sites.rotate(2) == ["2.pcap", "3.pcap"] and any("--take-over" in note for note in sites.notes)
+    take_over(Sender(sites.second), [sites.folder])
+    assert sites.rotate(0) == ["3.pcap"]
 
 
 def test_another_clusters_watcher_of_other_folders_keeps_nothing(sites, tmp_path):

@@ -67,7 +67,15 @@ def test_every_call_refuses_an_unknown_field_at_any_depth(ask):
     snapshot["manifest"] = [["x", [], 0, 0], ""]
     version = {"day": DAY, "life": "0-0", "snapshot": snapshot, "doubtful": False, "silences": {}}
     values |= {"version": version, "entry": "x", "host": "x", "taps": [], "place": "x", "ended": True}
-    values |= {"last_version": 0, "off_site": "", "home": {"id": "x", "place": "x"}}
+    values |= {
+        "last_version": 0,
+        "off_site": "",
+        "home": {"id": "x", "place": "x"},
+        "manifest": "",
+        "archive": "x",
+        "files": [],
+        "done": "thin",
+    }
     calls = {kind for kind in coordinator.CALLS if kind in api.CALLS} | {
         api.Reserve,
         api.GetRoster,

@@ -14,13 +14,13 @@ from select import select
 import pytest
 from msgspec.structs import replace
 
-from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.reductions import Take
-from hypersum.analysis.scan import Recipe
-from hypersum.analysis.scan_plans import TileList
-from hypersum.analysis.selection import Filter
-from hypersum.analysis.sites import ask
-from hypersum.analysis.sweep import Sweep
+from hypersum.analysis.jobs.reductions import Take
+from hypersum.analysis.jobs.scan import Recipe
+from hypersum.analysis.jobs.scan_plans import TileList
+from hypersum.analysis.jobs.sweep import Sweep
+from hypersum.analysis.reader.sites import ask
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.selection import Filter
 from hypersum.client import health
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local

@@ -18,6 +18,7 @@ from hypersum.errors import Busy
 from hypersum.plan.day import Day
 from hypersum.protocol import api
 from hypersum.server import metrics
+from hypersum.server.routes import Routes
 from hypersum.store import pacing
 from tests.cluster.plain import reply_to
 from tests.placement.site import capture, day_after, run
@@ -184,5 +185,20 @@ def test_a_crowd_of_short_calls_starts_a_few_to_each_turn(tmp_path):
                 counts.append(status.call_count)
             await crowd
         assert max(later - earlier for earlier, later in pairwise(counts)) <= readers.CALLS_A_TURN
+
+    run(scenario, tmp_path)
+
+
+def test_a_node_passes_on_one_call_for_the_readers_that_ask_it_the_same(tmp_path):
+    async def scenario(site):
+        await site.found("aaa")
+        host = (await site.coordinator()).host
+        routes, ask = Routes(host.node), host.node.follower.ask
+        with patch.object(host.node.follower, "ask", side_effect=ask) as passed_on:
+            replies = await asyncio.gather(
+                *(host.process.spawn(routes._ask(api.ListDays())) for _ in range(200))
+            )
+        assert [call.args for call in passed_on.call_args_list].count((api.ListDays(),)) == 1
+        assert [json.loads(reply.body) for reply in replies] == [[]] * 200
 
     run(scenario, tmp_path)

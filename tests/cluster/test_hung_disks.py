@@ -7,11 +7,12 @@ from pathlib import Path
 import pytest
 
 from hypersum.client import health
+from hypersum.deploy.local_processes import has_ended, spawn
 from hypersum.periods import start_s
 from hypersum.protocol import api
 from tests.client.commands import wait_for
 from tests.faults.captures import FILE_HEADER, record
-from tests.ops.days import Day, connect, wait_for_all_copies
+from tests.ops.days import Day, connect, end, wait_for_all_copies
 
 OLD, DAY = "2027-01-03", "2027-01-04"
 
@@ -78,3 +79,21 @@ def test_a_leaf_whose_read_never_ends_is_counted_again(six):
             os.mkfifo(leaf)
     client.publish(DAY, timeout_s=60)
     day.check(client)
+
+
+def test_a_node_starts_on_a_disk_that_fails_its_syncs_and_serves_once_that_ends(six):
+    def boot():
+        return (report := client.call(api.GetStatus()).reports.get(node.id)) and report.boot
+
+    cluster, client = six
+    node = cluster.nodes[-1]
+    before = boot()
+    end(node)
+    Path(node.dir, "fail").touch()
+    pid = spawn(node.command, node.log)
+    wait_for(
+        lambda: "its disk fails a sync" in node.log.read_text() or has_ended(pid), "it tells of its disk"
+    )
+    Path(node.dir, "fail").unlink()
+    wait_for(lambda: has_ended(pid) or boot() not in (None, before), "it joins")
+    assert not has_ended(pid)

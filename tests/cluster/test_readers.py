@@ -9,9 +9,9 @@ import pytest
 from aiohttp import ClientPayloadError, web
 from aiohttp.test_utils import TestClient, TestServer
 
-from hypersum.analysis.job import unpack
-from hypersum.analysis.reductions import Piece
-from hypersum.analysis.sites import ask
+from hypersum.analysis.jobs.job import unpack
+from hypersum.analysis.jobs.reductions import Piece
+from hypersum.analysis.reader.sites import ask
 from hypersum.client.cluster import Cluster
 from hypersum.client.reader import _blob_path
 from hypersum.deploy import local

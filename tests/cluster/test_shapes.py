@@ -18,7 +18,7 @@ from tests.simulation.loop import DAY
 
 
 def test_a_deep_tree_adds_a_row_that_spans_several_tiles(start_cluster):
-    files = [file_of(stream, start_s=3600 * (stream % 2), packets=150) for stream in range(18)]
+    files = [file_of(stream, start_s=3600 * (stream % 2), packets=150) for stream in range(36)]
     with connect(start_cluster(4, tile_cells=40, fan_in=2)) as client:
         for file in files:
             client.upload(file.tap, "name", file.data)

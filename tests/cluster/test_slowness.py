@@ -10,6 +10,7 @@ from hypersum.control.state.slowness import CONFIRM_S, Slowness
 from hypersum.node import probes
 from hypersum.node.probes import LEAST_S, Probes, Reading
 from hypersum.store.blobs import Blobs
+from tests.simulation.loop import simulate
 
 USUAL = {"cpu": 0.002, "disk": LEAST_S, "link": LEAST_S}
 
@@ -98,6 +99,22 @@ def test_neither_a_full_link_nor_a_slow_partner_makes_a_link_slow(machine, moved
     own = Probes(SimpleNamespace(blobs=None, follower=SimpleNamespace(peers=SimpleNamespace(call=call))))
     own._partners = lambda: [SimpleNamespace(endpoint=name) for name in ("slow", "sound")]
     assert [asyncio.run(own._link()) for _ in range(4)] == [first_s, LEAST_S, LEAST_S, LEAST_S]
+
+
+def test_a_link_too_full_for_any_probe_to_end_reads_as_slow(monkeypatch):
+    async def scenario():
+        peers = SimpleNamespace(call=lambda *_: asyncio.sleep(10**6))
+        own = Probes(SimpleNamespace(blobs=None, follower=SimpleNamespace(peers=peers)))
+        own._partners = lambda: [SimpleNamespace(endpoint="any")]
+        own._readings["link"].seconds = LEAST_S
+        probing = asyncio.ensure_future(own._repeat(own._link, own._readings["link"]))
+        await asyncio.sleep(3)  # Of simulated time.
+        probing.cancel()
+        return own.times_s["link"]
+
+    monkeypatch.setattr(probes, "_link_bytes", lambda: 0)
+    monkeypatch.setattr(Probes, "_own_cpu_s", lambda _: 0)
+    assert simulate(scenario(), 0) == pytest.approx(probes.LINK_PATIENCE_S)
 
 
 def test_the_real_probes_give_times_and_leave_nothing(tmp_path):

@@ -5,7 +5,6 @@ import io
 
 import pytest
 
-from hypersum.analysis.hunt.rules import MIN_PEERS
 from hypersum.build import build
 from tests.analysis.stores import publish
 from tests.client.commands import wait_for as eventually
@@ -188,7 +187,7 @@ def test_labels_name_addresses_in_lists_pages_and_downloads(browser, tmp_path):
 
 def test_600_findings_are_counted_and_filtered_and_show_their_hours(browser, tmp_path):
     def reach(host, peers):
-        return {(host, peers.format(n // 256, n % 256)): 1 for n in range(MIN_PEERS + 20)}
+        return {(host, peers.format(n // 256, n % 256)): 1 for n in range(120)}
 
     daily, long = reach("192.0.2.1", "10.1.{}.{}"), reach("192.0.2.2", "10.2.{}.{}")
     traffic = {(day, hour): {("10.0.0.1", SERVER): 3000} for day in (MONDAY, TUESDAY) for hour in range(24)}
@@ -199,7 +198,7 @@ def test_600_findings_are_counted_and_filtered_and_show_their_hours(browser, tmp
     for n in range(200):
         traffic[TUESDAY, 10 + n % 5] |= reach(f"2001:db8:{n:x}::1", f"fd00:{n:x}:{{}}:{{}}::1")
         traffic[TUESDAY, 10 + n % 5] |= {
-            (src, dst): 1 for dst, src in reach(f"101.{n}.0.1", f"20.{n}.{{}}.{{}}")
+            (src, dst): 16 for dst, src in reach(f"101.{n}.0.1", f"20.{n}.{{}}.{{}}")
         }
         traffic[TUESDAY, 15 + n % 5] |= reach(f"100.65.{n}.1", f"30.{n}.{{}}.{{}}") if n < 198 else {}
     with console(publish(tmp_path, traffic)) as running:

@@ -5,9 +5,9 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.build import build
 from hypersum.client.cluster import Cluster
 from hypersum.console.pins import Pins
@@ -33,7 +33,10 @@ def store_in(folder):
 
 
 def add_scan(folder, day, hour):
-    build([write_captures(folder / "late", {(day, hour): SCAN})], folder / "store", jobs=1)
+    """A new day gets ordinary traffic too, since one of stray packets is no baseline."""
+    traffic = {} if day in (FIRST, BEFORE, DAY) else steady(day, 100)
+    traffic[day, hour] = traffic.get((day, hour), {}) | SCAN
+    build([write_captures(folder / "late", traffic)], folder / "store", jobs=1)
 
 
 @pytest.fixture

@@ -222,8 +222,8 @@ def test_figures_of_the_whole_day_keep_its_caveats_when_hours_are_selected(brows
     admin, running = live
     send(admin, FIRST, "short", 5, 24)
     admin.publish(FIRST)
-    sign_in(browser, running, f"view=bytes&day={FIRST}&hour=20")
-    wait_for(browser, ".peers td", "1,140")
+    sign_in(browser, running, f"view=hunt&day={FIRST}&hour=20")
+    wait_for(browser, ".bar.faded")
     assert "short has no file from 00:00:00 to 05:00:00" in "".join(texts(browser, ".caveat"))
 
 
@@ -260,7 +260,7 @@ def test_an_address_says_why_it_has_no_bytes_and_gains_them(browser, live):
     send(admin, day := "2020-02-11", "north", 0, 3)
     eventually(lambda: running.get("pin", day=day, version="so-far")[0] == 200, "a snapshot")
     sign_in(browser, running, f"view=host&address={STEADY[0]}&day={day}&version=so-far")
-    wait_for(browser, ".content", "still being counted")
+    wait_for(browser, ".content", "still being added up")
     assert running.get("bytes", day=day, version="so-far")[1]["bytes"] == 180 * 34
     wait_for(browser, ".figures", "Bytes sent6,120")
 

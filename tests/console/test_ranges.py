@@ -48,11 +48,13 @@ def test_what_a_call_does_not_know_is_refused(running, query, cause):
     assert status == 400 and cause in body["error"]
 
 
-@pytest.mark.parametrize("asked", [{"service": "udp/53"}, {"by": "service"}])
 @pytest.mark.parametrize("part", [{"hour": "23"}, {"day": NIGHT}, {"new_since": "1d"}, {"tap": "tap"}])
-def test_services_of_part_of_a_day_are_refused_in_a_pages_words(running, asked, part):
-    status, body = running.get("bytes", **{"day": "2020-02-02", **asked, **part})
-    assert status == 400 and "clear Hours" in body["error"] and "--" not in body["error"]
+def test_part_of_a_day_has_its_services(running, part):
+    asked = {"day": "2020-02-02", **part}
+    packets = running.get("overview", **asked)[1]["totals"]["packets"]
+    assert running.get("bytes", service="253", **asked)[1]["totals"]["packets"] == packets > 0
+    (row,) = running.get("bytes", by="service", **asked)[1]["entries"]
+    assert (row["service"], row["packets"]) == ("253", packets)
 
 
 def test_a_page_takes_a_range(browser, running):

@@ -35,7 +35,8 @@ def running(store):
 
 
 def query_for(name, address):
-    query = {"day": DAY, "against_day": DAY, "address": address, "either": address, "by": "links"}
+    query = {"day": DAY, "against_day": DAY, "address": address, "either": address}
+    query["by"] = "tap" if name == "minutes" else "links"
     return {field: value for field, value in query.items() if field in PARAMETERS[name]}
 
 

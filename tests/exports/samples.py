@@ -6,8 +6,8 @@ import socket
 import subprocess
 import sys
 
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.matrix.keys import Reason, Section
 from hypersum.matrix.tile import encode
 from hypersum.periods import WHOLE_DAY

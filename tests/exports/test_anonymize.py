@@ -3,9 +3,9 @@ import ipaddress
 import pytest
 from yacryptopan import CryptoPAn
 
-from hypersum.analysis import spill
 from hypersum.analysis.export import anonymize
 from hypersum.analysis.export.files import export
+from hypersum.analysis.reader import spill
 from hypersum.errors import HypersumError
 from tests.exports.samples import in_order, random_cells, spell, view_of
 from tests.support.exports.readers import read_csv, read_grb

@@ -11,8 +11,8 @@ import duckdb
 
 import hypersum
 from hypersum.analysis.export.files import export
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.client.cluster import Cluster
 from hypersum.periods import start_s
 from tests.analysis.stores import ARP, pcap

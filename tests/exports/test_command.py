@@ -8,6 +8,7 @@ import duckdb
 import pytest
 
 from tests.analysis.stores import ARP, publish
+from tests.client.commands import run
 from tests.exports.samples import DAY, hypersum
 
 TRAFFIC = {
@@ -62,7 +63,7 @@ def test_a_pipe_is_written_to_and_a_link_is_followed(store, tmp_path):
         (["--out", "x.csv.gz"], "no format has that ending"),
         (["--out", "/dev/full"], "No space"),
         (["--out", "x.csv", "--anonymize", "missing"], "missing"),
-        (["--out", "key", "--anonymize", "key"], "is the key"),
+        (["--out", "key", "--anonymize", "key"], "is read by --anonymize"),
     ],
 )
 def test_a_failure_is_one_line_and_writes_nothing(store, tmp_path, words, cause):
@@ -79,3 +80,37 @@ def test_a_failure_is_one_line_and_writes_nothing(store, tmp_path, words, cause)
 def test_importing_the_package_loads_no_library():
     code = "import hypersum, sys; print({'numpy', 'msgspec'} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", code]) == b"set()\n"
+
+
+@pytest.mark.parametrize(
+    "words",
+    [
+        "export --group list.csv --out list.csv",
+        "export --group-dst list.csv:1 --out link.csv",
+        "export --src 10.0.0.1 --src @list.csv --out ./list.csv",
+        "export --exclude @x.mtx.rest.csv --out x.mtx",
+        "export --either @x.csv.caveats.txt --out x.csv",
+        "export --format csv --out store/catalog.sqlite",
+        "export --format csv --out client.toml --store client.toml",
+        "packets --not-dst @list.csv --out list.csv",
+    ],
+)
+def test_no_output_replaces_an_input(tmp_path, monkeypatch, words):
+    def files():
+        return {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
+
+    publish(tmp_path, TRAFFIC)
+    for name in "list.csv", "x.mtx.rest.csv", "x.csv.caveats.txt", "client.toml":
+        (tmp_path / name).write_text("10.0.0.0/8,campus\n")
+    (tmp_path / "link.csv").symlink_to("list.csv")
+    monkeypatch.chdir(tmp_path)
+    before, store = files(), ["--store", "store"] * ("--store" not in words)
+    assert "would be lost" in run(*words.split(), DAY, *store, code=1).err
+    assert files() == before
+
+
+def test_an_export_in_its_stores_folder_can_be_replaced(tmp_path):
+    own = publish(tmp_path, TRAFFIC)
+    (out := own / "day.csv").write_text("old")
+    run("export", DAY, "--store", own, "--out", out)
+    assert out.read_bytes() == CSV

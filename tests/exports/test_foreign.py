@@ -15,7 +15,7 @@ import hypersum
 from hypersum.analysis.algebra.day import Day
 from hypersum.analysis.export import files
 from hypersum.analysis.export.files import export
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
 from hypersum.errors import HypersumError
 from tests.exports.samples import DAY, in_order, view_of
 from tests.exports.samples import hypersum as run
@@ -242,3 +242,10 @@ def test_a_matrix_in_a_folder_counts_once_under_all_its_names(tmp_path):
     (tmp_path / ".0.tar").write_bytes((tmp_path / "0.tar").read_bytes())
     with pytest.raises(HypersumError, match=r"\.0\.tar is hidden"):
         hypersum.read(tmp_path, byte_order="reversed")
+
+
+@pytest.mark.parametrize(("group", "cause"), [("NA", "'NA'"), ("null", "'null'"), ("", "empty cell")])
+def test_a_groups_name_is_refused_as_what_it_is(tmp_path, group, cause):
+    (path := tmp_path / "groups.csv").write_text(f"src,dst,packets\n{group},10.0.0.1,3\n")
+    with pytest.raises(hypersum.HypersumError, match=cause):
+        hypersum.read(path)

@@ -7,8 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from hypersum.analysis import addresses
-from hypersum.analysis.store import open_source
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.shared import addresses
+from hypersum.build import build
 from tests.analysis.stores import publish, write_captures
 from tests.client.commands import run
 from tests.exports.samples import DAY
@@ -18,7 +19,7 @@ SCRIPT = f"""
 import multiprocessing, sys
 from concurrent.futures import ThreadPoolExecutor
 import hypersum
-from hypersum.analysis import folder_workers
+from hypersum.analysis.reader import folder_workers
 
 folder_workers.START_S = folder_workers.HANDOVER_S = 0  # So that a small folder starts workers too.
 day = hypersum.open(sys.argv[1]).day("{DAY}")
@@ -76,7 +77,7 @@ def test_a_thread_that_is_working_out_a_property_holds_no_lock(monkeypatch):
 
 SPILL_SCRIPT = """
 import os
-from hypersum.analysis import spill
+from hypersum.analysis.reader import spill
 
 spill.HELD_BYTES = 4
 shared = spill.Spill()
@@ -97,7 +98,7 @@ assert os.waitpid(pid, 0)[1] == 0 and shared.read(own.offset, 12) == b"the paren
 TAP_SCRIPT = f"""
 import multiprocessing, os, sys, threading
 import hypersum
-from hypersum.analysis import spill
+from hypersum.analysis.reader import spill
 from hypersum.analysis.kept import leaves
 
 spill.HELD_BYTES = 0
@@ -137,7 +138,8 @@ def test_a_child_s_temporary_tiles_are_its_own():
 
 
 def test_children_get_a_tap_s_own_hours_once_a_thread_has_added_one_up(tmp_path):
-    store = publish(tmp_path, {(DAY, hour): {(f"10.0.0.{hour}", "10.9.9.9"): 1} for hour in range(24)})
+    traffic = {(DAY, hour): {(f"10.0.0.{hour}", "10.9.9.9"): 1} for hour in range(24)}
+    build([write_captures(tmp_path / "in", traffic)], store := tmp_path / "store", jobs=2, packets_only=True)
     subprocess.run([sys.executable, "-c", TAP_SCRIPT, store], check=True, timeout=300)
 
 
@@ -213,9 +215,9 @@ def test_a_thread_that_waits_holds_up_neither_other_threads_nor_a_fork(tmp_path,
 SCANNING_SCRIPT = f"""
 import os, signal, sys, threading
 import hypersum
-from hypersum.analysis import scan
+from hypersum.analysis.jobs import scanning
 
-parent, inside, reduce = os.getpid(), threading.Event(), scan.summarize_sum
+parent, inside, reduce = os.getpid(), threading.Event(), scanning.summarize_sum
 
 def slow(*arguments, **options):
     if os.getpid() == parent:
@@ -227,7 +229,7 @@ def ask():
     return hypersum.open(sys.argv[1]).day("{DAY}")["10.0.0.7", :].sum()
 
 assert ask() == 107
-scan.summarize_sum = slow
+scanning.summarize_sum = slow
 threading.Thread(target=ask, daemon=True).start()
 assert inside.wait(120)
 if not (pid := os.fork()):
@@ -347,7 +349,7 @@ def test_threads_start_graphblas_once(tmp_path):
 
 ENDING_SCRIPT = """
 import ctypes, os, sys, threading
-from hypersum.analysis.store import open_source
+from hypersum.analysis.reader.store import open_source
 
 cluster, libc, key = open_source(sys.argv[1]), ctypes.CDLL(None), ctypes.c_uint()
 libc.pthread_key_create(ctypes.byref(key), libc.usleep)  # As OpenSSL does, it tidies up at a thread's end.

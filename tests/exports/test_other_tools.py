@@ -12,7 +12,7 @@ import hypersum
 from hypersum.analysis.export.files import export
 from hypersum.analysis.export.groups import export_groups
 from hypersum.analysis.query.groups import Grouped
-from hypersum.analysis.records import Records
+from hypersum.analysis.reader.records import Records
 from hypersum.build import build
 from hypersum.errors import HypersumError
 from hypersum.periods import start_s

@@ -6,10 +6,12 @@ import subprocess
 import sys
 import warnings
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import suppress
+from itertools import repeat
 from math import inf
 from pathlib import Path
 
-from tests.faults import runs
+from tests.faults import plants, runs
 from tests.faults.episodes import Episodes
 from tests.faults.history import History
 from tests.faults.judge import judge
@@ -18,6 +20,7 @@ from tests.faults.machines import first_traceback
 from tests.faults.planted import PLANTS
 from tests.faults.readers import CAVEAT
 from tests.faults.report import summary
+from tests.faults.table_plants import TABLE_PLANTS
 
 SCENARIOS = {
     scenario.__name__: scenario
@@ -50,6 +53,12 @@ SCENARIOS = {
         runs.flapping,
         runs.storms,
         runs.stormy_site,
+        runs.fleet,
+        runs.spools,
+        runs.stormy_spools,
+        runs.dark_spools,
+        runs.restored_spools,
+        runs.shelves,
     )
 }
 # The shell is the namespace's first process: it reaps orphans, and takes them all with it.
@@ -59,6 +68,7 @@ ISOLATE = [
     *("bash", "-c", '"$@"; exit', "-"),
 ]
 SHOWN = 12
+FALSEHOODS = {one.__name__: one for one in (*plants.PLANTS, *plants.WATCHED_PLANTS)} | TABLE_PLANTS
 
 
 def parse():
@@ -93,11 +103,19 @@ def parse():
         help="fail after this long with no new capture, version or read",
     )
     clients.add_argument("--files-per-s", type=float, default=Shape.files_per_s)
+    clients.add_argument(
+        "--archive",
+        help="add watchers, retractions and days that expire into this archive, which the nodes must reach; "
+        "the cluster needs keep_days = 1",
+    )
+    clients.add_argument("--fleet", action="store_true", help="add 80 live taps, whose appends go in batches")
     for mode in (local, one, clients, peak):
         mode.add_argument("--out", type=Path, required=True, help="a new folder")
         mode.add_argument("--seed", type=int, default=1)
     again = modes.add_parser("judge", help="judge histories again")
     again.add_argument("folders", type=Path, nargs="+")
+    falsify = modes.add_parser("falsify", help="plant errors in sound histories, which the judge must find")
+    falsify.add_argument("folders", type=Path, nargs="+", help="each error goes in the first that allows it")
     for mode in (clients, peak, again):
         mode.add_argument("--logs", type=Path, nargs="+", default=[], help="the nodes' logs, read at the end")
     return parser.parse_args()
@@ -137,6 +155,28 @@ def verdict(folders, logs=()):
     return bool(broken)
 
 
+def try_falsehood(name, folders):
+    for folder in folders:
+        history = History(folder)
+        with suppress(LookupError, StopIteration):  # This history has nothing of that kind.
+            promise = FALSEHOODS[name](history)
+            break
+    else:
+        return "NOT PLANTED"
+    return "caught" if promise in {violation.promise for violation in judge(history)} else "MISSED"
+
+
+def falsify(folders):
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        if any(pool.map(judge_folder, folders)):
+            sys.exit("Errors can be planted only in histories that have no violation")
+        outcomes = list(pool.map(try_falsehood, FALSEHOODS, repeat(folders)))
+    for name, outcome in zip(FALSEHOODS, outcomes, strict=True):
+        print(f"{outcome}: {name}")
+    print(f"{outcomes.count('caught')} of {len(outcomes)} were caught")
+    return set(outcomes) != {"caught"}
+
+
 def main():
     options = parse()
     warnings.filterwarnings("ignore", CAVEAT)
@@ -156,11 +196,14 @@ def main():
             return verdict(list(pool.map(lambda seed: isolated_run(options, seed), seeds)))
     if options.mode == "clients":
         shape = Shape(files_per_s=options.files_per_s)
-        runs.clients(options.store, options.out, options.seed, options.seconds, shape, options.max_gap_s)
+        limits, others = (options.seconds, shape, options.max_gap_s), (options.archive, options.fleet)
+        runs.clients(options.store, options.out, options.seed, *limits, *others)
         return verdict([options.out], options.logs)
     if options.mode == "peak":
         runs.peak(options.store, options.out, options.days, options.seconds)
         return verdict([options.out], options.logs)
+    if options.mode == "falsify":
+        return falsify(options.folders)
     return verdict(options.folders, options.logs)
 
 

@@ -23,7 +23,7 @@ from typing import NamedTuple
 
 import pyarrow.parquet
 
-from hypersum.analysis.records import extra
+from hypersum.analysis.reader.records import extra
 from tests.console.browsing import console
 from tests.faults import captures, model
 from tests.faults.captures import SCANNER, SERVER, UNADDRESSED

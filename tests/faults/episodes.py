@@ -55,7 +55,7 @@ class Episodes:
         self.rng = random.Random(f"{seed} episodes")
         # Its draws depend on what is on the disks, so they must not shift the episodes' own.
         self.faults = Faults(machines, load, random.Random(f"{seed} faults"))
-        self.disks = Disks(machines.all, load)
+        self.disks = Disks(self.nodes_of(machines.all), load)
         self.kinds = PLAIN | (ISOLATED if machines.isolated else {})
         self.controls = [machine for machine in self.machines if machine.control]
         self.workers = [machine for machine in self.machines if not machine.control]
@@ -65,6 +65,10 @@ class Episodes:
     def prepare(machines):
         """Change the new cluster before it runs, and return the machines to start."""
         return machines.all
+
+    @staticmethod
+    def nodes_of(machines):
+        return machines
 
     @contextmanager
     def under_load(self):
@@ -217,7 +221,9 @@ class Episodes:
         kind = self.rng.choice(kinds or [kind for kind in (*OUTAGES, "pause") if kind in self.kinds])
         end = self.serve_through(kind, victims)
         # The victims may never return, so the rest must have become redundant without them.
-        rest = Disks([machine for machine in self.machines if machine not in victims], self.load)
+        rest = Disks(
+            self.nodes_of([machine for machine in self.machines if machine not in victims]), self.load
+        )
         problem = wait_until_clear(rest.shortfall, LONG_S)
         self.load.expect("redundancy", not problem, f"without {[m.id for m in victims]}: {problem}")
         end()

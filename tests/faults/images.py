@@ -106,7 +106,9 @@ class TearingImage(Image):
             with contextlib.suppress(FileNotFoundError), Path(folder, name).open("rb") as file:
                 if os.fstat(file.fileno()).st_mtime > time.time() - RECENT_S:
                     pages = range(0, size, PAGE_BYTES)
-                    for at in random.sample(pages, min(len(pages) // 2, 32)):  # This starts their writing.
+                    for at in random.Random(len(pages)).sample(
+                        pages, min(len(pages) // 2, 32)
+                    ):  # This starts their writing.
                         os.posix_fadvise(file.fileno(), at, PAGE_BYTES, os.POSIX_FADV_DONTNEED)
         time.sleep(0.02)
         super().cut_power()

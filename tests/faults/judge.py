@@ -6,12 +6,20 @@ its start and its end, so whatever ended before another started must be visible 
 
 import json
 import math
-import re
 from collections import Counter, defaultdict
 from itertools import pairwise
 from typing import NamedTuple
 
-from tests.faults import judge_copies, judge_live, judge_losses, judge_peak, judge_upkeep, model, service
+from tests.faults import (
+    judge_copies,
+    judge_live,
+    judge_losses,
+    judge_peak,
+    judge_tables,
+    judge_upkeep,
+    model,
+    service,
+)
 
 WINDOW = 100_000
 READS = ("manifest", "cells", "top", "stats", "host", "diff", "verify", "windows")
@@ -426,7 +434,7 @@ class Judge:
             if event["status"] == 500 or "Traceback" in event["error"]:
                 self.report("errors", event, event["error"][-600:])
             elif event["kind"] in READS and event["end"] < self.deleted.get(event["day"], math.inf):
-                outlived = re.search("expired", event["error"])
+                outlived = model.is_outlived(event["error"])
                 if outlived and event["kind"] != "manifest":
                     continue
                 if not self.floor(event) or (outlived and event.get("version")):
@@ -448,8 +456,9 @@ class Judge:
             self.report("service", {"start": from_s}, text)
 
     def other_days(self):
-        for violation in (*judge_losses.violations(self.history), *judge_live.violations(self.history)):
-            self.report(*violation)
+        for module in judge_losses, judge_live, judge_tables:
+            for violation in module.violations(self.history):
+                self.report(*violation)
 
     def upkeep(self):
         tokens = judge_upkeep.tokens(self.history, self.during)

@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+from tests.faults.model import is_outlived
+
 
 def violations(history):
     for event in history.events:
@@ -9,7 +11,7 @@ def violations(history):
             yield event["promise"], event["start"], event["text"]
         elif "error" in event and (event["status"] == 500 or "Traceback" in event["error"]):
             yield "errors", event["start"], event["error"][-600:]
-        elif event["kind"] == "peak-read" and event.get("status") == 404 and "expired" not in event["error"]:
+        elif event["kind"] == "peak-read" and event.get("status") == 404 and not is_outlived(event["error"]):
             yield "P3", event["start"], f"a published day wasn't found: {event['error']}"
     sent, read = (Counter(e["of"] for e in history.answered(kind)) for kind in ("peak-send", "peak-read"))
     if not sent or sent != read or not history.of("finished"):

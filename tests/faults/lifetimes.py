@@ -12,12 +12,14 @@ import shutil
 import subprocess
 import threading
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass
 from datetime import date, timedelta
 from functools import partial
 from itertools import count
+from math import inf
 
 import zstandard
 
@@ -25,13 +27,21 @@ import hypersum
 from tests.faults.flows import PROBED, Traffic, sums
 from tests.faults.history import Failed
 from tests.faults.load import SETTLE_S, GaveUp
-from tests.faults.questions import Questions, by_service, parse_services
+from tests.faults.questions import (
+    EVERY_COLUMN,
+    Questions,
+    by_every_column,
+    by_service,
+    parse_every_column,
+    parse_services,
+)
 from tests.faults.wire import HYPERSUM, Wire, as_failure
 
 DAYS_BACK = 5000  # Before the days of every other client.
 PATIENCE_S = 2 * SETTLE_S  # Faults go on meanwhile, but the cluster recovers between them.
 SCAN_HOUR = 11
 WRITES = 12  # Of each growing file.
+_HOME = threading.Lock()  # Each day makes its own archive the home.
 
 
 @dataclass(frozen=True)
@@ -67,7 +77,7 @@ class Program:
 
 class Lifetime:
     def __init__(self, load, client_file, backlog, number):
-        self.load, self.wire, self.backlog = load, Wire(client_file), backlog
+        self.load, self.wire, self.backlog = load, Wire(client_file, load.seed), backlog
         self.rng = random.Random(f"{load.seed} lifetime {number}")
         self.day = str(date.fromisoformat(load.first) + timedelta(number - DAYS_BACK))
         self.traffic, self.scanner = Traffic(self.day, self.rng), f"{11 + number % 80}.0.113.200"
@@ -122,13 +132,14 @@ class Lifetime:
             ThreadPoolExecutor() as pool,
         ):
             sending = [pool.submit(job) for job in jobs]
-            asking = [pool.submit(self.keep_asking, (self.services_so_far, self.python_so_far), sending)]
+            asking = [pool.submit(self.keep_asking, self.questions_so_far, sending)]
             if before:  # Bytes may take long to come, so these are what most faults meet.
                 asking.append(pool.submit(before.keep_asking, before.questions().all, sending))
             for job in asking + sending:
                 job.result()
             self.insist(self.command, "publish", self.day, "--timeout", 60)
             self.ask_all(self.questions(before).all)
+            self.insist(self.ask, self.questions().rates, True)
             self.insist(self.ask, self.questions().planted_scan, self.scanner, SCAN_HOUR)
             self.insist(self.ask, self.one_alert, follower)
 
@@ -146,15 +157,19 @@ class Lifetime:
         for question in questions:
             self.insist(self.ask, question)
 
+    def ask_main(self, questions):
+        main = questions.services, questions.every_column, questions.tap_minutes
+        self.ask_all([*main, self.rng.choice(questions.all)])
+
     def prepare_backlog(self):
         """Write the closed files, and return what sends them. Some senders are killed on the way."""
         backlog, rng, span_s = self.backlog, self.rng, 86400 // self.backlog.files
         taps = [tap.name for tap in self.load.taps[: backlog.senders]]
         for tap in taps:
             for at in range(backlog.files):
-                stream = self.traffic.closed(rng.choice(backlog.packets), at * span_s, span_s)
+                stream = self.traffic.closed(tap, rng.choice(backlog.packets), at * span_s, span_s)
                 self.write(f"{tap}/{at}.pcap.zst", zstandard.compress(self.traffic.pcap(stream), 1))
-        scan = self.traffic.closed(PROBED, SCAN_HOUR * 3600, 600, self.scanner)
+        scan = self.traffic.closed(taps[0], PROBED, SCAN_HOUR * 3600, 600, self.scanner)
         self.scan_file = self.write(f"{taps[0]}/scan.pcap", self.traffic.pcap(scan))
 
         def send(tap, kill_after_s):
@@ -231,6 +246,17 @@ class Lifetime:
         self._shown = shown
         return self.traffic.rows(shown)
 
+    @property
+    def questions_so_far(self):
+        return self.services_so_far, self.table_so_far, self.python_so_far
+
+    def table_so_far(self):
+        got = parse_every_column(self.wire.command("query", self.day, "--so-far", *EVERY_COLUMN))
+        packets = Counter()
+        for (src, _, service, _, name), value in got.items():
+            packets.update(dict.fromkeys((src, service), value * (name == "packets")))
+        return got, by_every_column(self.snapshot_rows(packets.__getitem__))
+
     def services_so_far(self):
         got = parse_services(self.wire.command("export", self.day, "--so-far", "--by-service", "--out", "-"))
         packets = dict.fromkeys((stream.sign for stream in self.traffic.streams), 0)
@@ -264,6 +290,20 @@ class Lifetime:
                 raise
             return "refused", "refused"
 
+    def retract(self):
+        """A wrong file is published and then taken out, by a command that is killed and one that isn't."""
+        other = Traffic(self.day, rng := random.Random(f"{self.load.seed} wrong file of {self.day}"))
+        tap = self.load.taps[0].name
+        wrong = self.write(f"{tap}/wrong.pcap", other.pcap(other.closed(tap, 3000, 0, 9000)))
+        self.insist(self.command, "send", "--separate", wrong)
+        self.insist(self.command, "publish", self.day, "--timeout", 60)
+        with self.running("retracting", "retract", self.day, "--file", wrong.name):
+            time.sleep(rng.uniform(0.3, 2))
+        self.insist(self.command, "retract", self.day, "--file", wrong.name, "--timeout", 60)
+        self.insist(self.ask, self.refusal, wrong, "has been retracted")
+        self.ask_all([(questions := self.questions()).services, questions.hourly_bytes])
+        self.ask_all([questions.every_column, questions.tap_minutes])
+
     def retire(self):
         """Let the day expire into an archive, take it back, add a late file, and delete it."""
         archive, grown = self.folder / "archive", self.traffic.streams[-1]
@@ -272,33 +312,56 @@ class Lifetime:
         with self.running("archiving", "archive", self.day, "--to", archive):
             time.sleep(self.rng.uniform(0.3, 2))
         self.insist(self.command, "delete", self.day, "--captures")
-        self.ask_all([(questions := self.questions()).services, self.rng.choice(questions.all)])
-        self.insist(self.expire, archive)
-        self.ask_all([(questions := self.questions(store=archive)).services, self.rng.choice(questions.all)])
+        self.ask_main(self.questions())
+        with _HOME:
+            self.insist(self.expire, archive)
+            self.ask_main(self.questions())  # The nodes now read it there.
+            self.insist(self.ask, self.questions().rates, True)
+        self.ask_main(self.questions(store=archive))
 
-        late = self.write(
-            f"{self.load.taps[-1].name}/late", self.traffic.pcap(self.traffic.closed(2000, 0, 9000))
-        )
+        tap = self.load.taps[-1].name
+        late = self.write(f"{tap}/late", self.traffic.pcap(self.traffic.closed(tap, 2000, 0, 9000)))
         self.insist(self.ask, self.refusal, late, "archive")
         self.insist(self.command, "archive", self.day, "--from", archive)
         self.insist(self.command, "send", self.scan_file)
         self.insist(self.command, "send", "--separate", late)
         self.insist(self.command, "publish", self.day, "--timeout", 60)
         self.ask_all([(questions := self.questions()).services, questions.hourly_bytes, questions.one_end])
+        self.ask_all([questions.every_column, questions.tap_minutes])
         self.insist(self.delete)
         shutil.rmtree(self.folder)
 
     def expire(self, archive):
         outcome = self.command("archive", self.day, "--to", archive, "--expire-here", "--json")
-        if self.day in (day["day"] for day in json.loads(self.wire.command("days", "--json"))):
+        if not json.loads(outcome)["expired"]:
             raise Failed(f"`keep_days` has not let the day go: {outcome}")
 
-    def delete(self):
+    def delete(self, day=None):
         try:
-            self.load.wire.call("delete", day=self.day)
+            self.load.wire.call("delete", day=day or self.day)
         except Failed as error:
             if error.status != 404:  # Otherwise an earlier attempt worked.
                 raise
+
+
+@contextmanager
+def one_after_another(load, make_day, last_start_s=inf):
+    """Have the days that `make_day` gives for each number live in turn. One that has begun is finished."""
+    done = threading.Event()
+
+    def send():
+        with load.noting_crashes(send):
+            for number in count():
+                make_day(number).live()
+                if done.is_set() or load.record.now() > last_start_s:
+                    return
+
+    (thread := threading.Thread(target=send, daemon=True)).start()
+    try:
+        yield
+    finally:
+        done.set()
+    thread.join()
 
 
 @contextmanager
@@ -308,6 +371,7 @@ def living(load, client_file, backlog):
 
     def retire(day):
         with load.noting_crashes(retire):
+            day.retract()
             day.retire()
 
     def fill():

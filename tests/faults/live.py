@@ -4,14 +4,17 @@ Rounds may join its appends into one receipt, so its reads are judged as prefixe
 """
 
 import json
+import random
 import time
 from contextlib import closing, suppress
 from datetime import date, timedelta
 
 import hypersum
+from hypersum.protocol.uploads import Bundled
 from hypersum.tap.appends import Chain
 from hypersum.tap.disk.writers import Past
 from tests.faults import captures
+from tests.faults.bundles import BUNDLE_S
 from tests.faults.history import Failed
 from tests.faults.taps import UPLOAD_S, Tap
 from tests.faults.wire import as_failure
@@ -24,6 +27,7 @@ class Live(Tap):
     def __init__(self, name, load):
         super().__init__(name, load)
         self.day = date.fromisoformat(load.first) - timedelta(DAYS_BACK)
+        self.bundling, self.last = random.Random(f"{load.seed} {name} bundles"), None
         self.store = hypersum.open(load.wire.client_file)
 
     def step(self):
@@ -65,9 +69,12 @@ class Live(Tap):
 
     def append(self, append):
         with self.record.request("live-append") as event, as_failure():
-            client = self.load.client
-            ack = client.upload(self.name, "live.pcap", append.body, parent=append.parent, timeout_s=UPLOAD_S)
-            event["reply"] = ack.packets
+            client, ack, new = self.load.client, None, Bundled("live.pcap", append.body, append.parent)
+            if append.parent and self.bundling.random() < 0.7:  # The one before goes again beside it.
+                ack = client.upload_appends(self.name, [self.last, new], BUNDLE_S)[1]
+            event["way"] = "bundle" if ack else "alone"
+            ack = ack or client.upload(self.name, new.name, new.data, parent=new.parent, timeout_s=UPLOAD_S)
+            event["reply"], self.last = ack.packets, new
         return ack
 
     def copy(self, capture):

@@ -55,7 +55,7 @@ class Load:
             shape,
             shape.spread,
         )
-        self.wire, self.client = Wire(client_file), Cluster(client_file)
+        self.wire, self.client = Wire(client_file, seed), Cluster(client_file)
         self.acknowledged, self.deleted, self.closed = set(), set(), []
         self.publish_after_s, self.inherited = publish_after_s, set()  # Days that an earlier release took.
         self.offered = {}  # Every capture, if no day is deleted, so that all can be sent again.
@@ -63,7 +63,8 @@ class Load:
         self.published_s = self.acknowledged_s = 0  # When the newest that succeeded was asked for.
         self.stopping = threading.Event()
         self._deadline = time.monotonic() + SETTLE_S
-        self._threads = []
+        self._threads, self._rng = [], random.Random(f"{seed} publications")
+        self._pauses = random.Random(f"{seed} pauses")  # The faults decide who draws them.
         scratch.mkdir()
         self.calendar = Calendar(self._first_day())
         self.first = self.calendar.day()
@@ -90,7 +91,7 @@ class Load:
                 result = attempt()
             except Failed as error:
                 cause = error
-                time.sleep(random.uniform(0.2, 1))
+                time.sleep(self._pauses.uniform(0.2, 1))
             else:
                 if not cause or time.monotonic() <= self._deadline:
                     return result
@@ -135,8 +136,10 @@ class Load:
             self.expect("harness", False, traceback.format_exc())
 
     def _repeat(self, step, mean_gap_s):
+        rng = random.Random(f"{self.seed} gaps {len(self._threads)}")
+
         def loop():
-            while not self.stopping.wait(mean_gap_s * random.uniform(0.2, 1.8)):
+            while not self.stopping.wait(mean_gap_s * rng.uniform(0.2, 1.8)):
                 with self.noting_crashes(step), suppress(Failed):
                     step()
 
@@ -165,11 +168,11 @@ class Load:
 
     def _publish_something(self):
         """Even days are left to their taps' sign-offs."""
-        day = self.calendar.day(random.choice((0, 0, -1, -2)))
+        day = self.calendar.day(self._rng.choice((0, 0, -1, -2)))
         with self.calendar.using([day]) as is_open:
             odd = date.fromisoformat(day).toordinal() % 2
             if is_open and day in self.acknowledged and (odd or self.reader.status(day)["version"]):
-                self.publish(day, random.choices(("publish", "rebuild"), (12, 1))[0])
+                self.publish(day, self._rng.choices(("publish", "rebuild"), (12, 1))[0])
                 self.reader.manifest(day)
 
     def _end_day(self):

@@ -170,7 +170,7 @@ class Machine:
         run("cp", "-a", f"{self.old_disk}/.", self.disk)
 
     def resize(self, size):
-        run("mount", "-o", f"remount,size={size}", self.disk)
+        run("mount", "-o", f"remount,size={max(size, 1)}", self.disk)  # With 0 it has no limit, for good.
 
     def leave_free(self, size):
         while True:
@@ -236,6 +236,8 @@ class Machines:
         machine.restore_disk()
         if image:
             machine.image.sync()  # The node had synced what was copied.
+        if not any(machine.old_disk.iterdir()):  # It has yet to serve, so this would be no old disk.
+            machine.old_disk.rmdir()
 
     def add(self, etcd_ports=()):
         """Return a new machine of an isolated cluster, not yet started. Without ports it is a worker."""

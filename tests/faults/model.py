@@ -173,3 +173,8 @@ def parse_csv(text):
             raise ValueError(f"{line} is repeated or empty")
         matrix[cell] = int(count)
     return matrix
+
+
+def is_outlived(error):
+    """Whether a read says that the version which it opened may no longer be kept."""
+    return "expired" in error or "in case its version has been replaced" in error

@@ -5,6 +5,7 @@ As in `analysts.py`, each question returns its answer and the truth.
 
 import ipaddress
 from collections import Counter
+from datetime import datetime
 from itertools import count
 
 from hypersum.console.calls import PARAMETERS
@@ -81,7 +82,7 @@ class Panels:
         return got, dict(model.rankings(self._cells)["fan-in"])
 
     def console_bytes(self):
-        """Every addressed frame is of protocol 253, so the matrix of services must give the same bytes."""
+        """Every addressed frame is of protocol 253, so that service must give the same bytes."""
         want = Counter()
         for pair, packets in Counter(
             packet.pair for packet in self._written if packet.pair[1] == SERVER
@@ -93,6 +94,13 @@ class Panels:
         )
         got = [{entry["address"]: entry["value"] for entry in entries} for entries in lists]
         return (got, self.get("bytes", dst=SERVER)["bytes"]), ([dict(want)] * 2, want.total())
+
+    def console_minutes(self):
+        got = {
+            (row["tap"], datetime.fromisoformat(row["time"]).timestamp()): row["packets"]
+            for row in self.get("minutes", by="tap")["entries"]
+        }
+        return got, dict(Counter((packet.tap, packet.second // 60 * 60) for packet in self._written))
 
     def console_findings(self):
         return self._analysts.planted(self.get("findings")["found"])

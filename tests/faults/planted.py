@@ -82,11 +82,16 @@ def catalog_not_synced():
     return [patch.object(sqlite_worker, "__file__", str(copy))]
 
 
+def retraction_ignored():
+    return [patch("hypersum.work.retracting.without", lambda ledger, _: ledger)]
+
+
 PLANTS = {
     plant.__name__.replace("_", "-"): plant
     for plant in (
         *(late_calls_obeyed, revocation_forgotten, captures_expire_early, named_shard_swept),
         *(migration_drops_a_capture, deaf_coordinator_kept, shard_not_synced, catalog_not_synced),
+        retraction_ignored,
     )
 }
 

@@ -16,6 +16,7 @@ import msgspec
 import xxhash
 
 from hypersum.client.cluster import Cluster
+from hypersum.plan.columns import Columns
 from hypersum.plan.manifest import Part
 from hypersum.plan.records import decode_manifest, unpack
 from hypersum.protocol.api import FindManifest
@@ -88,17 +89,18 @@ def _needed_by(client, day):
                 items.add((tuple(sorted(shards)), len(stripe.sizes)))
         if day["included"]:
             found = client.call(FindManifest(day["day"], so_far=True))
-            items |= _snapshot(client, Part(found.ref, found.digest))
+            for root in Part(found.ref, found.digest), *Columns(found.measured, found.table).roots:
+                items |= _snapshot(client, root)
     return items
 
 
 @lru_cache(256)
 def _snapshot(client, found):
-    """Return a snapshot's blobs. It never changes, and reading it at every probe would outlast the limits."""
+    """Return the blobs of a snapshot's links or table. To read them at each probe outlasts the limits."""
     manifest = decode_manifest(client.part(found), found.ref)
     blobs = {found.ref.blob, *(part.ref.blob for part in manifest.parts())}
     for part in manifest.tile_lists():
-        for _, _, base, _, additions, _ in unpack(client.part(part), dict)["tiles"]:
+        for _, _, base, _, additions, *_ in unpack(client.part(part), dict)["tiles"]:
             blobs.update(ref[0] for ref in (base, *additions))
     return set(map(whole, blobs))
 

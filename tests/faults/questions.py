@@ -1,4 +1,4 @@
-"""Questions about bytes, services and selections, put to a published day of `flows.py` and the day before.
+"""Questions about the table and selections, put to a published day of `flows.py` and the day before.
 
 As in `analysts.py`, each question returns its answer and the truth.
 """
@@ -6,13 +6,18 @@ As in `analysts.py`, each question returns its answer and the truth.
 import csv
 import ipaddress
 import json
+from collections import Counter
 from functools import cache
 
 from tests.faults import model
 from tests.faults.captures import SCANNER, SERVER
-from tests.faults.flows import PROBED, SERVICES, sums
+from tests.faults.flows import PROBED, SERVICES, SHARED, VALUES, sums
+from tests.faults.history import Failed
 
+EVERY_COLUMN = "--by-service", "--by-tap", "--opens", "--json"
+SHARERS = "fast", "mirror", "copies"  # The taps that send the growing files.
 INSIDE = "10.0.0.0/8"
+BUSY_PACKETS = 10_000
 GROUPS = {"10.0.0.0/28": "core", INSIDE: "inside", "192.0.2.0/24": "farm"}  # The longest prefix is first.
 
 
@@ -36,12 +41,38 @@ def parse_services(text):
     return sorted((r["src"], r["dst"], r["service"], int(r["packets"]), int(r["bytes"])) for r in rows)
 
 
+def tap_of(name):
+    return SHARED if name in SHARERS else name
+
+
+def by_every_column(rows):
+    """Return each of the VALUES that isn't 0, by link, service and tap."""
+    each = (sums(rows, value, "src", "dst", "service", "tap") for value in VALUES)
+    return {
+        (*key.split(","), name): n
+        for name, own in zip(VALUES, each, strict=True)
+        for key, n in (+own).items()
+    }
+
+
+def parse_every_column(text):
+    """Return a query with EVERY_COLUMN, as `by_every_column` would."""
+    found = Counter()
+    for row in json.loads(text):
+        found.update(
+            {(row["src"], row["dst"], row["service"], tap_of(row["tap"]), n): row[n] for n in VALUES}
+        )
+    return dict(+found)
+
+
 class Questions:
     def __init__(self, command, rng, folder, traffic, before=None):
         self._command, self._rng, self._folder = command, rng, folder
-        self._day, self._rows = traffic.day, traffic.rows()
+        self._day, self._rows, self._minutes = traffic.day, traffic.rows(), traffic.minutes
         self.all = [self.services, self.hourly_bytes, self.top_bytes, self.one_service, self.host_bytes]
         self.all += [self.drill_services, self.outbound, self.one_end, self.groups, self.long_list]
+        self.all += [self.every_column, self.handshakes, self.tap_minutes, self.server_minutes]
+        self.all += [self.rates]
         if before:
             self._before, self._days = before.rows(), f"{before.day}..{traffic.day}"
             self.all += [self.new_links, self.two_days, self.across_midnight, self.seen_in_two_days]
@@ -59,6 +90,46 @@ class Questions:
     def services(self):
         got = self._command("export", self._day, "--by-service", "--out", "-")
         return parse_services(got), by_service(self._rows)
+
+    def every_column(self):
+        return parse_every_column(self._command("query", self._day, *EVERY_COLUMN)), by_every_column(
+            self._rows
+        )
+
+    def handshakes(self):
+        """Those of one tap, service and hour."""
+        value = self._rng.choice(("opens", "accepts"))
+        one = self._rng.choice([row for row in self._rows if getattr(row, value) and row.tap != SHARED])
+        rows = (r for r in self._rows if (r.tap, r.service, r.hour) == (one.tap, one.service, one.hour))
+        words = "--count", value, "--tap", one.tap, "--service", one.service, "--hour", one.hour
+        return self._cells(self._day, *words, value=value), sorted((+sums(rows, value, "src", "dst")).items())
+
+    def rates(self, by_a_node=False):
+        """Those of one service, which a node can be asked for too."""
+        service = self._rng.choice(self._rows).service
+        if by_a_node:
+            question = {"question": "rates", "days": self._day, "service": service}
+            got = json.loads(self._command("ask", json.dumps(question)))["answer"]
+        else:
+            got = self._json("rates", self._day, "--service", service)
+        sizes = sums((row for row in self._rows if row.service == service), "bytes", "hour")
+        return [row["bits_per_s"] for row in got], [8 * sizes[str(hour)] / 3600 for hour in range(24)]
+
+    def tap_minutes(self, dst=None):
+        got = Counter()
+        for row in self._json("minutes", self._day, "--by", "tap", *(("--dst", dst) if dst else ())):
+            minute = 60 * int(row["time"][11:13]) + int(row["time"][14:16])
+            got.update({(tap_of(row["tap"]), minute, name): row[name] for name in VALUES})
+        return dict(+got), dict(self._minutes(dst))
+
+    def server_minutes(self):
+        """A destination's minutes go with the captures, unless it is busy."""
+        try:
+            return self.tap_minutes(SERVER)
+        except Failed as error:
+            if "busy destinations" not in str(error):
+                raise
+        return sums(self._rows, "packets", "dst")[SERVER] < BUSY_PACKETS, True
 
     def hourly_bytes(self):
         first = self._rng.choice(self._rows).hour

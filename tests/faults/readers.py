@@ -14,7 +14,7 @@ from tests.faults.judge import spread
 from tests.faults.taps import HOURS
 from tests.faults.wire import as_failure
 
-CAVEAT = ".* may be incomplete"  # The library warns of it. The judge reads it in the manifest.
+CAVEAT = ".* may (be incomplete|count some packets twice)"  # The library warns. The judge reads manifests.
 RANKINGS = ("fan-out", "fan-in", "src-packets", "dst-packets", "links")
 EVERYTHING = {"hour": None, "src": None, "dst": None}
 # A selection by destination alone reads the other orientation's tiles.

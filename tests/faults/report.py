@@ -33,6 +33,8 @@ def summary(histories):
             "lost-read",
             "live-append",
             "live-read",
+            "table-read",
+            "table-minutes",
             "errand",
             "late-call",
             "token-use",
@@ -45,6 +47,7 @@ def summary(histories):
         for event in history.of("paths"):
             paths.update(event["taken"])
         paths["files in bundles"] += sum(event["way"] == "bundle" for event in history.answered("send"))
+        paths["appends in bundles"] += sum(e.get("way") == "bundle" for e in history.answered("live-append"))
         packets += sum(event["packets"] for event in history.answered("peak-read"))
         dropped += sum(event["files"] for event in history.of("dropped"))
         joined += sum(len(event["nodes"]) for event in history.of("joined"))

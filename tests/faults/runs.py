@@ -5,17 +5,19 @@ import statistics
 import threading
 import time
 from collections import Counter
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from tests.faults.analysts import with_analysts
 from tests.faults.changes import Enlarging, Migration
 from tests.faults.episodes import Episodes, Unrecovered
+from tests.faults.fleet import Fleet
 from tests.faults.history import History, Recorder
 from tests.faults.judge import judge
 from tests.faults.keeper import Keeper
-from tests.faults.lifetimes import Backlog, living
+from tests.faults.lifetimes import Backlog, living, one_after_another
 from tests.faults.load import GaveUp, Load, Shape, wait_until_clear
 from tests.faults.lost_days import LostDays
 from tests.faults.machines import PATHS
@@ -32,7 +34,9 @@ from tests.faults.scenarios import (
     Striping,
     Tearing,
 )
+from tests.faults.shelves import MACHINES, Shelves
 from tests.faults.sites import HOSTS, Crowded, Flapping, Site, StormySite
+from tests.faults.spools import Spools
 
 # Small and short, so that a minute sees splits, deep trees, expiry, repair and scrubbing.
 SETTINGS = {
@@ -67,21 +71,27 @@ def recording(folder):
         shutil.rmtree(folder / "scratch", ignore_errors=True)
 
 
-def clients(client_file, folder, seed, seconds, shape, max_gap_s):
-    """Load a cluster that someone else breaks and mends, then judge it. Ctrl-C ends the load early."""
+def clients(client_file, folder, seed, seconds, shape, max_gap_s, archive=None, with_fleet=False):
+    """Load a cluster that someone else breaks and mends. Ctrl-C ends the load early.
+
+    With an `archive` that the nodes can read, the taps of `spools.py` join in.
+    """
     with recording(folder) as record:
         record.note("fault", fault="unknown")  # Any request may fail.
         load = Load(client_file, record, folder / "scratch", seed, shape)
         load.list_taps()
         load.start()
-        with record.request("load", max_gap_s=max_gap_s), suppress(KeyboardInterrupt):
-            time.sleep(seconds)
+        with ExitStack() as others:
+            for make_day in archive and partial(Spools, load, archive), with_fleet and partial(Fleet, load):
+                if make_day:  # Their days take minutes, so none begins in the last third.
+                    others.enter_context(one_after_another(load, make_day, seconds * 2 / 3))
+            with record.request("load", max_gap_s=max_gap_s), suppress(KeyboardInterrupt):
+                time.sleep(seconds)
         load.stop()
         load.read_all_back()
         problem = wait_until_clear(lambda: load.unsettled({}))
         load.expect("redundancy", not problem, problem)
         load.read_all_back()
-    return judge(History(folder))
 
 
 def peak(client_file, folder, days, seconds):
@@ -411,3 +421,45 @@ def storms(folder, seed, count, isolated, **cluster):
 def stormy_site(folder, seed, count, isolated, **cluster):
     """The faults of `storms`, with the cluster and the clients of `site`."""
     return site(folder, seed, count, isolated, kind=StormySite, **cluster)
+
+
+def fleet(folder, seed, count, isolated, **cluster):
+    """At least `count` faults, half of them on new coordinators, while 80 live taps follow 240 files."""
+
+    def script(episodes):
+        with one_after_another(episodes.load, partial(Fleet, episodes.load)):
+            episodes.draw_many(count)
+
+    cluster |= {"kind": Flapping, "nodes": 6, "settings": {"keep_captures_s": 86400}}
+    return local(folder, seed, script, shape=BESIDE_LIFETIMES, isolated=isolated, **cluster)
+
+
+def spools(folder, seed, count, isolated, **cluster):
+    """At least `count` faults, while taps try their ledgers and days are retracted from and archived."""
+
+    def script(episodes):
+        with one_after_another(episodes.load, partial(Spools, episodes.load, folder / "archive")):
+            episodes.draw_many(count)
+
+    cluster = {"nodes": 6, "settings": LIFETIME_SETTINGS} | cluster
+    return local(folder, seed, script, shape=BESIDE_LIFETIMES, isolated=isolated, **cluster)
+
+
+def stormy_spools(folder, seed, count, isolated, **cluster):
+    """The same clients, under the faults of `storms`."""
+    return spools(folder, seed, count, isolated, kind=Storms, **cluster)
+
+
+def dark_spools(folder, seed, count, isolated, **cluster):
+    """The same clients, under power losses that tear unsynced writes."""
+    return spools(folder, seed, count, isolated, kind=Tearing, **cluster)
+
+
+def restored_spools(folder, seed, count, isolated, **cluster):
+    """The same clients, with a restore after every few faults."""
+    return spools(folder, seed, count, isolated, kind=Recoveries, **cluster)
+
+
+def shelves(folder, seed, count, isolated):
+    """The same clients, on machines with several disks, which are also pulled and unmounted."""
+    return spools(folder, seed, count, isolated, kind=Shelves, nodes=MACHINES)

@@ -102,7 +102,7 @@ def scrapes(start_module_cluster):
         client.upload("north", "a.pcap", Traffic(DAY, PACKETS).pcap())
         client.publish(DAY)
         # If the capture were lost before this, `late-bytes` would rightly raise one more alert.
-        wait_for(lambda: not layout.days(client.call(api.Backup()))[DAY].owes_measures, "the day's bytes")
+        wait_for(lambda: not layout.days(client.call(api.Backup()))[DAY].owes_table, "the day's bytes")
         sound = scrape_when(client, nodes, sizes_are_true_and_nothing_is_amiss)
         lost = scrape_when(client, nodes, the_capture_is_lost)
         client.call(api.SetTap("silent", listed=True))

@@ -36,8 +36,8 @@ def as_failure():
 
 
 class Wire:
-    def __init__(self, client_file):
-        self.client_file = client_file
+    def __init__(self, client_file, seed=0):
+        self.client_file, self._rng = client_file, random.Random(f"{seed} addresses")
         config = tomllib.loads(client_file.read_text())
         self.addresses = list(config["addresses"])
         self.token = config["token"]
@@ -50,7 +50,7 @@ class Wire:
         """Any node takes any call. Like a user, avoid for a while one that didn't answer."""
         recent = time.monotonic() - 5
         addresses = [a for a in self.addresses if among is None or a in among]
-        return random.choice([a for a in addresses if self._silent.get(a, 0) < recent] or addresses)
+        return self._rng.choice([a for a in addresses if self._silent.get(a, 0) < recent] or addresses)
 
     def request(self, method, path, body, *, address=None, size=None, token=None, timeout_s=ANSWER_S):
         address = address or self.pick(self._admins if path in ADMIN_ROUTES else None)

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.build import build
 from hypersum.errors import InvariantError
 from hypersum.generate import check

@@ -30,9 +30,9 @@ runpy.run_module("bench.day", run_name="__main__")
 
 @pytest.mark.skipif(MEMORY_GIB < 40 or os.cpu_count() < 16, reason="needs 16 cores and 40 GiB")
 def test_a_hundred_nodes_take_a_backlog_and_a_close_with_nodes_killed(tmp_path):
-    options = "--nodes=100 --controls=5 --taps=2 --packets-each=2e4 --backlog-files=200 --json"
+    options = "--nodes=100 --controls=5 --taps=2 --packets-each=2e4 --backlog-files=200 --json --keep"
     command = ["nice", sys.executable, "-m", "bench.day", "local", *options.split(), f"--dir={tmp_path}"]
-    command.append("--steps=start backlog close:late close:late:kill verify")
+    command += "--steps=start backlog close:late close:late:kill verify", "--fault-after=0.3"
     done = subprocess.run(command, capture_output=True, text=True, cwd=ROOT)
     assert done.returncode == 0, done.stdout + done.stderr
     rows = {row["step"]: row for row in json.loads(done.stdout)["steps"]}

@@ -70,3 +70,17 @@ def test_the_judge_notices_a_wrong_report(benchmark, tmp_path, kind, spoil):
             spoil(report)
     (path := tmp_path / "reports.jsonl").write_text(json.dumps(found))
     assert judge.Judge(judge.read_steps(path)).problems
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_close_that_is_over_before_its_fault_fails_and_has_no_time(benchmark, tmp_path, is_late):
+    found = [report for line in benchmark[1].splitlines() for report in json.loads(line)]
+    began = next(at for at, report in enumerate(found) if report.get("step") == "close:equal")
+    published = next(report for report in found[began:] if report["type"] == "Published")
+    found[began].update(step="close:equal:kill", coordinator=0)
+    at_s = published["published_s"] + (0.1 if is_late else -0.1)
+    found[began + 1 : began + 1] = [{"type": "Faulted", "machine": node, "at_s": at_s} for node in (0, 1)]
+    (path := tmp_path / "reports.jsonl").write_text(json.dumps(found))
+    verdict = judge.Judge(judge.read_steps(path))
+    (row,) = (row for row in verdict.rows if row["step"] == "close:equal:kill")
+    assert len(verdict.problems) == is_late and ("seconds" in row) == ("after_ack_s" in row) != is_late

@@ -1,10 +1,13 @@
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
-from hypersum.analysis.store import open_source
+from hypersum.analysis.reader import measured
+from hypersum.analysis.reader.store import open_source
 from hypersum.build import build
 from hypersum.periods import DAY_S
+from hypersum.plan.table import lacking
 from hypersum.protocol import api
 from tests.capture.forms import COMPRESSORS
 from tests.kept import traffic
@@ -31,6 +34,9 @@ def fill(nodes, folder):
         cluster.call(api.SetTap("east", listed=False, others=("west",), silence_s=DAY_S))
         for day in DAY, NEXT_DAY:
             cluster.publish(day)
+            measured.wait_for(
+                cluster, cluster.manifest(day), may_move=False
+            )  # Answers then have their bytes.
     return nodes.client_file
 
 
@@ -48,3 +54,11 @@ def nodes(start_module_cluster, tmp_path_factory):
 @pytest.fixture(scope="module", params=["folder", "nodes"])
 def store(request):
     return request.getfixturevalue(request.param)
+
+
+@pytest.fixture
+def older_days(monkeypatch):
+    """Have this process take every day to lack a table, so that it counts a tap's packets again."""
+    monkeypatch.setattr(
+        measured, "lacking", lambda manifest: lacking(replace(manifest, table=None, measured=None))
+    )

@@ -2,7 +2,7 @@
 
 from hypersum.analysis.kept import jobs
 from hypersum.analysis.kept.planning import Plan
-from hypersum.analysis.sites import Nodes
+from hypersum.analysis.reader.sites import Nodes
 
 
 def plan_in_this_process(monkeypatch):

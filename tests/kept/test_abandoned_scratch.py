@@ -9,10 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from hypersum.analysis import sites
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.reader import sites
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.errors import DiskFull
 from hypersum.server import jobs
 from hypersum.store.blob_names import SCRATCH, owner_of
@@ -56,6 +56,7 @@ def test_a_signal_ends_a_command_whose_output_is_blocked_and_its_scratch_goes(fi
     wait_for(lambda: scratch_of(*filled.nodes) <= before, "the end of its scratch")
 
 
+@pytest.mark.usefixtures("older_days")
 def test_a_reader_that_asks_renews_its_scratch_on_every_node(filled, monkeypatch):
     before = scratch_of(*filled.nodes)
     with open_source(filled.client_file) as source:

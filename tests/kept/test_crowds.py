@@ -7,8 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from types import SimpleNamespace
 
-from hypersum.analysis import sites
-from hypersum.analysis.teams import Fetch, Forget
+from hypersum.analysis.jobs.teams import Fetch, Forget
+from hypersum.analysis.reader import sites
 from hypersum.plan import records
 from hypersum.plan.stored import Ref
 from hypersum.server import jobs, waiting_room

@@ -10,17 +10,17 @@ from types import SimpleNamespace
 
 import pytest
 
-from hypersum.analysis import requests
-from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.jobs import requests
+from hypersum.analysis.jobs.reductions import Take
+from hypersum.analysis.jobs.scan import Recipe
+from hypersum.analysis.jobs.sweep import Sweep
+from hypersum.analysis.jobs.teams import Errand, Forget, try_errands
 from hypersum.analysis.kept import jobs as kept_jobs
 from hypersum.analysis.kept import packets
 from hypersum.analysis.kept.conditions import Conditions
-from hypersum.analysis.reductions import Take
-from hypersum.analysis.scan import Recipe
-from hypersum.analysis.selection import Filter
-from hypersum.analysis.sites import Nodes
-from hypersum.analysis.sweep import Sweep
-from hypersum.analysis.teams import Errand, Forget, try_errands
+from hypersum.analysis.reader.sites import Nodes
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.selection import Filter
 from hypersum.errors import DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.matrix.keys import Section
 from hypersum.node import precedence

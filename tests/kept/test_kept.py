@@ -14,7 +14,6 @@ from msgspec.structs import replace
 from pyarrow import parquet
 
 import hypersum
-from hypersum.analysis import sites
 from hypersum.analysis.kept import (
     captures,
     drill,
@@ -27,7 +26,8 @@ from hypersum.analysis.kept import (
     tap,
     windows,
 )
-from hypersum.analysis.store import open_source
+from hypersum.analysis.reader import sites
+from hypersum.analysis.reader.store import open_source
 from hypersum.build import build
 from hypersum.client.cluster import Cluster
 from hypersum.errors import HypersumError, InvariantError, NotFound
@@ -256,13 +256,18 @@ def queried(store, options):
 
 
 @pytest.mark.usefixtures("silent_links")
-def test_every_reader_takes_a_tap(store, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_older", [False, True])
+def test_every_reader_takes_a_tap(store, tmp_path, monkeypatch, request, is_older):
+    if is_older:
+        request.getfixturevalue("older_days")
+    has_bytes = not is_older
     monkeypatch.setattr(tap, "RANGE_CELLS", 100)
     own = [p for p in TODAY if p.tap == "west"]
     assert queried(store, "--tap west") == cells_of(own)
     assert queried(store, "--tap west --tap east") == cells_of(TODAY)
-    assert read(store, f"stats {DAY} --tap west") == oracle.quantities(cells_of(own)) | {"n_bytes": None}
-    build([write(tmp_path / "in") / "west"], tmp_path / "west", jobs=1, packets_only=True)
+    size = sum(p.wire for p in own if p.proto) if has_bytes else None
+    assert read(store, f"stats {DAY} --tap west") == oracle.quantities(cells_of(own)) | {"n_bytes": size}
+    build([write(tmp_path / "in") / "west"], tmp_path / "west", jobs=1, packets_only=not has_bytes)
     for line in (
         f"top {DAY} --by links --hour 22",
         f"host 10.0.1.1 {DAY}",
@@ -292,6 +297,7 @@ def test_every_reader_takes_a_tap(store, tmp_path, monkeypatch):
         day.tap("north")
 
 
+@pytest.mark.usefixtures("older_days")
 def test_a_tap_s_sums_lie_on_the_nodes_and_are_made_again_when_gone(nodes):
     def scratch():
         return list(nodes.parent.glob("nodes/*/blobs/scratch/*"))
@@ -337,10 +343,22 @@ def test_a_file_that_changed_is_named_and_matters_only_if_selected(tmp_path):
     build([write(tmp_path / "in")], store := tmp_path / "store", jobs=1)
     own = FILES["west", "y.pcap"]
     (tmp_path / "in/west/y.pcap").write_bytes(pcap([*own[:-1], own[-1]._replace(wire=9999)]))
-    for line in f"drill {DAY} --by proto", f"stats {DAY} --window 1000":
+    for line in f"drill {DAY} --by dport", f"stats {DAY} --window 1000":
         with pytest.raises(NotFound, match=r"expired or can't be read: .*y\.pcap: it has changed"):
             run(store, line)
-    assert [row["packets"] for row in read(store, f"drill {DAY} --by tap --src {RARE}")] == [1]
+    assert [
+        (row["packets"], bool(row["first"])) for row in read(store, f"drill {DAY} --by tap --src {RARE}")
+    ] == [(1, True)]
+    rows = read(store, f"drill {DAY} --by tap")  # The table has those.
+    assert {(row["tap"], row["packets"], row["first"]) for row in rows} == {
+        (name, count, None) for name, count in Counter(p.tap for p in TODAY).items()
+    }
+
+
+def test_rows_can_come_in_order_of_time(store):
+    rows = read(store, f"drill {DAY} --by src,dport")
+    earliest = read(store, f"drill {DAY} --by src,dport --sort time -n 30")
+    assert [row["first"] for row in earliest] == sorted(row["first"] for row in rows)[:30]
 
 
 def test_a_packet_that_is_dropped_is_noticed(folder, monkeypatch):
@@ -360,7 +378,7 @@ def test_a_malformed_job_is_refused(nodes):
                 cluster.run_job("0" * 16, job, unwrap)
 
 
-def test_answers_outlast_a_node(start_cluster, tmp_path):
+def test_answers_outlast_a_node(start_cluster, tmp_path, request):
     store = fill(nodes := start_cluster(6), tmp_path / "in")
     with open_source(store) as cluster:
         pieces = [piece for receipt in cluster.receipts(DAY) for piece in receipt.segment.pieces]
@@ -368,6 +386,8 @@ def test_answers_outlast_a_node(start_cluster, tmp_path):
         victim = max((node for node in nodes.nodes if not node.control), key=lambda node: held[node.id])
         assert held[victim.id] and len(pieces) > 2 * len(FILES)
         os.kill(victim.pid, signal.SIGKILL)
+        assert queried(store, "--tap west") == cells_of([p for p in TODAY if p.tap == "west"])
+        request.getfixturevalue("older_days")  # That was from the table, and the rest is from the captures.
         assert keyed(read(store, f"drill {DAY} --by src,dport"), "src,dport") == grouped(TODAY, "src,dport")
         assert queried(store, "--tap east --tap west") == cells_of(TODAY)
         rows = read(store, f"stats {DAY} --window 1000")
@@ -383,10 +403,9 @@ def test_answers_end_with_the_captures(start_cluster, tmp_path):
             cluster.call(api.Delete(day, captures_only=True))
     for node in nodes.nodes:  # As the janitor will, in its own time.
         shutil.rmtree(f"{node.dir}/blobs/captures", ignore_errors=True)
-    drills = "--by dport", f"--by dport --src {RARE}", "--by proto --hour 0-22", "--by proto,tap"
-    for line in *(f"drill {DAY} {options}" for options in drills), f"top {DAY} --tap east":
+    for options in "--by dport", f"--by dport --src {RARE}", "--by src,minute":
         with pytest.raises(NotFound, match="captures that have expired"):
-            run(store, line)
+            run(store, f"drill {DAY} {options}")
 
 
 def test_an_open_file_is_drilled_so_far(cluster, tmp_path):

@@ -2,12 +2,14 @@
 
 import os
 import signal
+from functools import partial
 from time import monotonic
 
 import pytest
 
 import hypersum
-from hypersum.analysis.store import open_source
+from hypersum.analysis.reader.store import open_source
+from hypersum.protocol import api
 from tests.analysis.stores import pcap
 from tests.client.commands import wait_for
 
@@ -15,6 +17,7 @@ DAY = "2020-02-03"
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+@pytest.mark.usefixtures("older_days")
 def test_a_reader_does_not_wait_for_scratch_on_a_node_that_is_down(start_cluster, fault):
     cluster = start_cluster(3)
     with open_source(cluster.client_file) as admin:
@@ -27,7 +30,10 @@ def test_a_reader_does_not_wait_for_scratch_on_a_node_that_is_down(start_cluster
         (node,) = (node for node in cluster.nodes if node.id == holder)
         os.killpg(node.pid, fault)
         try:
-            wait_for(lambda: holder not in admin.live_teams()[0], "the node being called down")
+            # The reader may ask either of them. A node that is only quiet is still waited for.
+            for other in (other for other in cluster.nodes if other is not node):
+                roster = partial(admin.call, api.GetRoster(), via=[other.address])
+                wait_for(lambda roster=roster: holder in roster().down, "the node being called down")
             began_s = monotonic()
             assert west["10.0.0.0/24", :].sum() == 5
             assert monotonic() - began_s < 30  # One wait for the node would take as long.

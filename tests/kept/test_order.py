@@ -5,8 +5,8 @@ from contextlib import contextmanager
 import pytest
 from msgspec.structs import replace
 
-from hypersum.analysis.receipts import Receipts
-from hypersum.analysis.store import open_source
+from hypersum.analysis.reader.receipts import Receipts
+from hypersum.analysis.reader.store import open_source
 from hypersum.errors import NotFound
 from hypersum.periods import start_s
 from hypersum.plan.receipt import VOID

@@ -85,6 +85,7 @@ def test_an_empty_list_does_not_select_every_packet(folder, name):
         hypersum.open(folder).day(DAY).drill("src", **{name: []})
 
 
+@pytest.mark.usefixtures("older_days")
 def test_a_tap_s_expired_captures_are_no_damage(folder, monkeypatch):
     def expired(*_):
         raise NotFound("some selected packets are in captures that have expired")

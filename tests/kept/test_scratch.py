@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from hypersum.analysis.kept import drill, jobs, packets, resuming, windows
-from hypersum.analysis.sites import Here
+from hypersum.analysis.reader.sites import Here
 from hypersum.errors import NotFound, Unavailable
 from tests.kept.conftest import fill
 from tests.kept.traffic import DAY
@@ -54,6 +54,7 @@ def test_scratch_that_is_always_lost_ends_the_command():
     assert given == [[1, 2]]
 
 
+@pytest.mark.usefixtures("older_days")
 def test_others_do_the_jobs_of_a_node_that_can_not_write(start_cluster, tmp_path):
     """The other three can hold the journal, once these two have found that they can't write."""
     store = fill(nodes := start_cluster(5), tmp_path / "in")

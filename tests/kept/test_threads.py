@@ -12,7 +12,7 @@ import hypersum
 from hypersum.analysis.kept import jobs, keys, merging
 from hypersum.analysis.kept.jobs import Output, Run
 from hypersum.analysis.kept.keys import PacketKeys
-from hypersum.analysis.store import open_source
+from hypersum.analysis.reader.store import open_source
 from hypersum.errors import HypersumError
 from hypersum.periods import start_s
 from hypersum.protocol import api

@@ -22,6 +22,11 @@ from tests.matrix.oracle import (
 seeds = pytest.mark.parametrize("seed", range(6))
 
 
+@pytest.fixture(params=[0, 10**9], ids=["ranked", "unranked"])
+def either_sort(request, monkeypatch):
+    monkeypatch.setattr("hypersum.matrix.cells._LEAST_RANKED", (request.param,) * 2)
+
+
 def random_packets(rng, section):
     keys = list(random_matrix(rng, 300, [section]))
     return rng.choices(keys, k=rng.choice([0, 1, 2, 3000]))
@@ -130,7 +135,7 @@ def test_every_reason_has_a_name_of_its_own():
 
 @pytest.mark.parametrize("shared_bytes", [(0, 0), (4, 4), (8, 8), (15, 3), (16, 12), (13, 16), (16, 16)])
 @pytest.mark.parametrize("stray", [[], [b"\x02" + b"\xfe" * 32]])
-def test_ipv6_addresses_that_share_a_long_prefix(shared_bytes, stray):
+def test_ipv6_addresses_that_share_a_long_prefix(shared_bytes, stray, either_sort):
     rng = random.Random(0)
     rows, columns = ([b"\x20" * size + rng.randbytes(16 - size) for _ in range(60)] for size in shared_bytes)
     packets = [b"\x02" + rng.choice(rows) + rng.choice(columns) for _ in range(3000)] + stray
@@ -146,7 +151,7 @@ def test_counts_beyond_32_bits_survive_a_transpose():
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_ipv6_addresses_that_tie_at_many_depths(seed):
+def test_ipv6_addresses_that_tie_at_many_depths(seed, either_sort):
     rng = np.random.default_rng(seed)
     # Each bit that varies splits the addresses further on.
     varying = np.packbits(rng.random(128) < rng.choice([0.03, 0.1, 0.3])).view(np.uint64)

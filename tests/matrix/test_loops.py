@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from hypersum.errors import Corrupt, InvariantError
-from hypersum.matrix import block
+from hypersum.matrix import block, frames
 from hypersum.matrix.add import add_tiles
 from hypersum.matrix.cells import Cells, Stop, add, count_keys
 from hypersum.matrix.keys import FIRST, LAST, Section
@@ -79,14 +79,14 @@ def test_pack_names_the_next_key_when_its_plan_or_room_runs_out(plan, room):
         {2: run(4, words=4)},
         {4: (1, planned(4), bytearray(1000), bytearray())},
         {4: (1, bytearray(), bytearray(), bytearray(8))},
-        {6: (1, bytes(1), bytes(2), bytes(16), bytes(9), bytes(9))},
-        {6: (1, bytes(1), bytes(1), bytes(7), bytes(9), bytes(9))},
-        {6: (1, bytes(1), bytes(1), bytes(16), bytes(9), bytes(8))},
+        {6: (1, bytes(9), bytes(9), bytes(1), bytes(2), bytes(16))},
+        {6: (1, bytes(9), bytes(9), bytes(1), bytes(1), bytes(7))},
+        {6: (1, bytes(9), bytes(8), bytes(1), bytes(1), bytes(16))},
     ],
 )
 def test_sum_blocks_refuses_buffers_that_do_not_fit(misfit):
     tags = bytearray([1])
-    stored = 1, tags, bytes(1), bytes(16), bytes(9), (1).to_bytes(9)
+    stored = 1, bytes(9), (1).to_bytes(9), tags, bytes(1), bytes(16)
     sound = [run(4), run(4), run(4), (1, b"", b"\xff"), (1, *[bytearray()] * 3), stored, stored]
     assert _loops.sum_blocks(*sound) == 2
     with pytest.raises(TypeError):
@@ -116,7 +116,7 @@ def test_vector_and_plain_loops_refuse_the_same_tiles():
     outcomes = []
     for wanted in 0, 256, 512:
         _loops.use_vectors(wanted)
-        outcomes.append(fuzz(2, lambda number: number < 1500))
+        outcomes.append(fuzz(2, lambda number: number < 3000))
     assert outcomes[0] == outcomes[1] == outcomes[2]
 
 
@@ -200,7 +200,7 @@ def test_a_total_that_overflows_only_across_batches_is_refused():
 def test_frames_coded_one_by_one_give_the_same_tiles_and_refusals(monkeypatch):
     chunks = [cells_of([7], [1]), *(cells_of(range(at, at + 20_000), [3] * 20_000) for at in (10, 10**9))]
     together, outcomes = encode(chunks), fuzz(1, lambda number: number < 300)
-    monkeypatch.setattr(block._Zstd, "together", False)
+    monkeypatch.setattr(frames.Frames, "together", False)
     assert encode(chunks) == together
     assert items(decode(together)) == items(chunks)
     assert fuzz(1, lambda number: number < 300) == outcomes

@@ -46,7 +46,7 @@ def test_summaries_match_a_dictionary_however_they_are_cut_and_merged(seed):
             degrees[split(key)[by_destination]] += 1
         rows = summary.rows(by_destination)
         assert (list(rows.by_packets), list(rows.by_degree)) == (ranked(packets), ranked(degrees))
-        assert summary.row_count(by_destination) == len(degrees)
+        assert sum(rows.histogram) == len(degrees)
         bins = Counter(degree.bit_length() - 1 for degree in degrees.values())
         assert rows.histogram == tuple(bins[i] for i in range(max(bins, default=-1) + 1))
 

@@ -1,5 +1,6 @@
 import random
 import struct
+from itertools import accumulate
 
 import msgspec
 import numpy as np
@@ -11,7 +12,7 @@ from hypersum.errors import Corrupt, InvariantError, Refused
 from hypersum.matrix.add import add_apart
 from hypersum.matrix.block import BLOCK_CELLS
 from hypersum.matrix.cells import count_keys
-from hypersum.matrix.keys import ALL_SECTIONS, Section
+from hypersum.matrix.keys import ALL_SECTIONS, TABLE_SECTIONS, Section
 from hypersum.matrix.tile import (
     assemble,
     block_index,
@@ -22,14 +23,14 @@ from hypersum.matrix.tile import (
     slice_tile,
 )
 from tests.matrix.fuzz import fuzz, seal
-from tests.matrix.oracle import in_range, items, random_bound, random_matrix, to_chunks
+from tests.matrix.oracle import in_range, items, joined, random_bound, random_matrix, to_chunks
 
 
 def read_as_documented(tile):
     """A second reader, which follows docs/formats.md and uses nothing of the package."""
     magic, version, index_size, checksum = struct.unpack_from("<4sIIQ", tile)
     index, at = tile[20 : 20 + index_size], 20 + index_size
-    assert (magic, version, checksum) == (b"HSUM", 1, xxh3_64_intdigest(index, seed=1))
+    assert (magic, version, checksum) == (b"HSUM", version, xxh3_64_intdigest(index, seed=version))
     for entry in msgspec.msgpack.decode(index):
         if isinstance(entry, int):
             at += entry
@@ -37,20 +38,58 @@ def read_as_documented(tile):
         first, _, cells, size, checksum = entry
         block, at = tile[at : at + size], at + size
         assert xxh3_64_intdigest(block) == checksum
-        yield from read_block(block, first[:1], len(first) // 8, cells)
+        assert version == 1 + (first[0] >= 9)
+        yield from (read_block if version == 1 else read_rows)(block, first[:1], len(first) // 8, cells)
 
 
-def read_block(block, section, words, cells):
-    bit_bytes, tag_bytes = struct.unpack_from("<II", block)
-    tags = iter(zstandard.decompress(block[8 + bit_bytes :][:tag_bytes]))
+def read_rows(block, section, words, cells):
+    links, *sizes = struct.unpack_from("<9H", block)
+    at, streams = len(block) - sum(sizes), []
+    *bit_bytes, word = struct.unpack_from("<7IQ", block, at - 36)
+    for size, count in zip(
+        sizes, [(links - 1) * (words - 1), (links + 1) // 2, (cells + 1) // 2, *[cells] * 5], strict=True
+    ):
+        stored, at = block[at : at + size], at + size
+        streams.append(stored if size == count else zstandard.decompress(stored) if size else bytes(count))
+    takes = [taking(block[start:]) for start in accumulate(bit_bytes[:-1], initial=18)]
+    runs = read_cells(takes[0], streams[0], streams[1], section, words - 1, links)
+    rows = [(link, at == 0) for link, count in runs for at in range(count)]
+    services, places, *values = map(read_strip, takes[2:], streams[3:])
+    service, place = divmod(word, 2**21)
+    columns = zip(read_counts(takes[1], streams[2]), *values, strict=False)
+    for (link, is_first), symbol, new, change, own in zip(
+        rows, streams[3], services, places, columns, strict=True
+    ):
+        old, service = service, new if symbol > 64 else service ^ new if is_first else service + new
+        place = place ^ change if is_first or service != old else place + change
+        yield link + (service << 21 | place).to_bytes(8), joined(own)
+
+
+def read_strip(take, symbols):
+    filled = take(32) if any(symbols) else 0
+    common = [filled >> slot & 1 and 1 << (width := take(6)) | take(width) for slot in range(32)]
+    return [common[one - 65] if one > 64 else one and 1 << one - 1 | take(one - 1) for one in symbols]
+
+
+def taking(bits):
     used = 0
 
     def take(width):
         nonlocal used
         start, used = used, used + width
-        return int.from_bytes(block[8 + start // 8 :][:9], "little") >> start % 8 & (1 << width) - 1
+        return int.from_bytes(bits[start // 8 : start // 8 + 9], "little") >> start % 8 & (1 << width) - 1
 
-    keys, counts = [[take(64) for _ in range(words)]], []
+    return take
+
+
+def read_block(block, section, words, cells):
+    bit_bytes, tag_bytes = struct.unpack_from("<II", block)
+    frames = block[8 + bit_bytes :][:tag_bytes], block[8 + bit_bytes + tag_bytes :]
+    return read_cells(taking(block[8:]), *map(zstandard.decompress, frames), section, words, cells)
+
+
+def read_cells(take, tags, widths, section, words, cells):
+    keys, tags = [[take(64) for _ in range(words)]], iter(tags)
     for _ in range(cells - 1):
         key = []
         for i, before in enumerate(keys[-1]):
@@ -63,18 +102,24 @@ def read_block(block, section, words, cells):
                 row = (before >> 32) + (1 << row_width) + take(row_width) - 1
                 key.append(row << 32 | earlier % 2**32 if words == 1 else earlier)
         keys.append(key)
-    for byte in zstandard.decompress(block[8 + bit_bytes + tag_bytes :]):
-        widths = (take(6), take(6)) if byte == 255 else (byte % 16, byte // 16)
-        counts += [1 << width | take(width) for width in widths]
-    return zip((section + struct.pack(f">{words}Q", *key) for key in keys), counts, strict=False)
+    return zip(
+        (section + struct.pack(f">{words}Q", *key) for key in keys), read_counts(take, widths), strict=False
+    )
+
+
+def read_counts(take, widths):
+    pairs = ((take(6), take(6)) if byte == 255 else (byte % 16, byte // 16) for byte in widths)
+    return [1 << width | take(width) for pair in pairs for width in pair]
 
 
 @pytest.mark.parametrize("seed", range(20))
-@pytest.mark.parametrize("sections", [tuple(Section), ALL_SECTIONS[5:]], ids=["links", "services"])
+@pytest.mark.parametrize(
+    "sections", [tuple(Section), ALL_SECTIONS[5:9], TABLE_SECTIONS], ids=["links", "services", "table"]
+)
 def test_any_range_of_a_tile_or_its_slice_reads_back(seed, sections):
     rng = random.Random(seed)
     matrix = random_matrix(rng, rng.choice([0, 1, 2, 50, 1000]), sections)
-    tile = encode(to_chunks(matrix, rng))
+    tile = encode(to_chunks(matrix, rng), is_leaf=seed % 4 == 0)
     assert items(decode(tile)) == list(read_as_documented(tile)) == in_range(matrix)
     for _ in range(10):
         lo, hi = random_bound(rng, matrix), random_bound(rng, matrix)
@@ -86,7 +131,7 @@ def test_any_range_of_a_tile_or_its_slice_reads_back(seed, sections):
 @pytest.mark.parametrize("seed", range(20))
 def test_tiles_that_share_blocks_each_read_back(seed):
     rng = random.Random(seed)
-    matrix = random_matrix(rng, 300)
+    matrix = random_matrix(rng, 300, TABLE_SECTIONS if seed % 3 == 2 else tuple(Section))
     cuts = sorted({b"", b"\xff", *rng.sample(sorted(matrix), 12)})
     blocks = add_apart([encode(to_chunks(matrix))], cuts)
     runs = [range(*sorted(rng.sample(range(len(blocks) + 1), 2))) for _ in range(6)]
@@ -150,8 +195,16 @@ def test_every_flipped_bit_and_every_cut_is_noticed():
 
 
 def test_a_newer_format_is_refused_and_not_called_damaged():
-    with pytest.raises(Refused, match=r"format 2 .* upgrade"):
-        list(decode(seal(b"whatever that format says", b"", version=2)))
+    with pytest.raises(Refused, match=r"format 3 .* upgrade"):
+        list(decode(seal(b"whatever that format says", b"", version=3)))
+
+
+def test_a_tile_of_the_first_format_has_no_rows_of_the_table():
+    tile = encode(to_chunks(random_matrix(random.Random(0), 3, TABLE_SECTIONS)))
+    end = 20 + int.from_bytes(tile[8:12], "little")
+    assert seal(tile[20:end], tile[end:], version=2) == tile
+    with pytest.raises(Corrupt):
+        list(decode(seal(tile[20:end], tile[end:], version=1)))
 
 
 def test_cells_out_of_order_are_not_written():
@@ -161,6 +214,6 @@ def test_cells_out_of_order_are_not_written():
 
 
 def test_hostile_tiles_with_matching_checksums():
-    outcomes = fuzz(seed=0, keep_going=lambda number: number < 2500)
-    assert outcomes["read"] > 100
-    assert outcomes["refused"] > 100
+    outcomes = fuzz(seed=0, keep_going=lambda number: number < 4900)  # Half are of the table.
+    assert outcomes["read"] > 200
+    assert outcomes["refused"] > 200

@@ -3,26 +3,20 @@
 import csv
 import shutil
 import subprocess
-import tracemalloc
 from collections import Counter
-from io import BytesIO
 
-import numpy as np
 import pyarrow.parquet
 import pytest
+from msgspec.structs import replace
 
 import hypersum
 from hypersum.build import build, delete, rebuild
-from hypersum.capture import leaves
-from hypersum.capture.census import MEASURES
-from hypersum.capture.pieces import count_piece
-from hypersum.capture.piles import ServicePile
+from hypersum.capture.piles import Entries
 from hypersum.errors import HypersumError, NotFound
-from hypersum.matrix.keys import Section
 from hypersum.plan.bands import Shape
 from tests.capture import wire
 from tests.client.commands import run
-from tests.measures.traffic import DAY, START_S, by_service, keyed, one, sums, traffic, write
+from tests.measures.traffic import DAY, START_S, by_service, keyed, sums, traffic, write
 from tests.support.measures.questions import HOST, PACKETS, ask, rows_of
 
 SMALL = Shape(tile_cells=61)  # So tiles end between a link's services, and between packets and their bytes.
@@ -110,11 +104,8 @@ def test_a_drill_by_service_agrees_with_one_of_the_captures(store):
         (lambda day: day.service("tcp/65536"), "name one service"),
         (lambda day: day.service("tcp/445").service("udp/53"), "only one service"),
         (lambda day: day.service("none"), "unaddressed packets have none"),
-        (lambda day: day.service("tcp/445").hour(1), "whole days"),
-        (lambda day: day.drill("service,minute"), "whole days"),
-        (lambda day: day.tap("tap").bytes, "not kept by tap"),
-        (lambda day: day.bytes.tap("tap"), "not kept by tap"),
-        (lambda day: day.bytes.drill("src"), "own packets"),
+        (lambda day: day.drill("service,minute"), "only in the table"),
+        (lambda day: day.bytes.drill("sport"), "only in the table"),
         (lambda day: day.service("icmp").hunt(), "own packets"),
         (lambda day: (day >= 5).top("src-bytes"), "min-packets"),
     ],
@@ -154,49 +145,21 @@ def test_pipes_midnights_empty_packets_and_deleted_days_count_right(tmp_path):
 def test_a_day_without_them_says_so_until_it_is_rebuilt(tmp_path):
     build([write(tmp_path / "tap/a.pcap", PACKETS)], store := tmp_path / "s", jobs=1, packets_only=True)
     assert ask(store, "stats", DAY)["n_bytes"] is None
-    with pytest.raises(NotFound, match=r"has no bytes or services.*rebuild"):
+    assert {"bytes", "opens", "taps", "minutes"} <= {*ask(store, "manifest", DAY)["lacks"]}
+    with pytest.raises(NotFound, match=r"has no bytes.*rebuild"):
         rows_of(store)
     assert rebuild(store, DAY).version == 2
+    assert ask(store, "manifest", DAY)["lacks"] == []
     assert rows_of(store) == by_service(PACKETS)
 
 
 def test_bytes_that_differ_from_the_receipts_are_not_kept(tmp_path, monkeypatch):
-    def misplaced(pile, right=ServicePile.sums):
-        return ((section, keys, packets, sizes[::-1]) for section, keys, packets, sizes in right(pile))
+    def misplaced(*arguments, right=Entries.cells):
+        for cells in right(*arguments):
+            yield cells if cells.more is None else replace(cells, more=cells.more[::-1].copy())
 
-    monkeypatch.setattr(ServicePile, "sums", misplaced)
-    result = build([write(tmp_path / "tap/a.pcap", PACKETS)], tmp_path / "s")
-    assert "bytes and fingerprint" in result.notices[0]
+    monkeypatch.setattr(Entries, "cells", misplaced)
+    result = build([write(tmp_path / "tap/a.pcap", PACKETS)], tmp_path / "s", jobs=1)
+    assert "the table's tiles have" in result.notices[0]
     with pytest.raises(NotFound, match="has no bytes"):
         rows_of(tmp_path / "s")
-
-
-@pytest.mark.parametrize("wire_bytes", [1500, 2**32 - 1])
-def test_a_pile_adds_up_any_wire_lengths(wire_bytes):
-    (pile := ServicePile(Section.SRC4)).put(np.full((100_000, 2), [7, 9 << 32 | wire_bytes], np.uint64))
-    found = [(keys.tolist(), *packets, *sizes) for _, keys, packets, sizes in pile.sums()]
-    assert found == [([[link, 9]], 100_000, 100_000 * wire_bytes) for link in (7, 7 << 32)]
-
-
-def test_a_scan_of_every_port_takes_bounded_memory_and_little_room(monkeypatch):
-    start, records = wire.record(one(START_S * 10**6, ("10.0.0.1", "10.0.0.2"), 6, (65535, 0), 0)[0]), []
-    for n in range(6 << 16):  # The host's last byte, the source port and the destination port are adjacent.
-        records.append(start[:4] + n.to_bytes(4, "little") + start[8:49] + bytes([n >> 16, 255, 255]))
-        records.append((n * 7919 % 65536).to_bytes(2) + start[54:])
-    stream, sizes = BytesIO(wire.pcap([]) + b"".join(records)), []
-    monkeypatch.setattr(leaves, "LEAF_BYTES", 4 << 20)
-    tracemalloc.start()
-    count_piece(
-        stream,
-        None,
-        last=True,
-        on_leaf=lambda x: sizes.append((x.cells, len(x.data))),
-        sample_stride=2**20,
-        kinds=MEASURES,
-    )
-    peak = tracemalloc.get_traced_memory()[1]
-    tracemalloc.stop()
-    cells, size = map(sum, zip(*sizes, strict=True))
-    assert cells > 4 * (6 << 16)
-    assert size < 4 * (6 << 16)
-    assert peak < 64 << 20

@@ -5,9 +5,9 @@ from msgspec.structs import replace
 
 import hypersum
 from hypersum.build import build
-from hypersum.errors import HypersumError, NotFound
+from hypersum.errors import NotFound
 from tests.measures.traffic import DAY, START_S, keyed, sums, traffic, write
-from tests.support.analysis.commands import run
+from tests.support.measures.questions import ask
 
 
 def test_a_late_file_does_not_end_the_drills_of_a_day_without_its_other_captures(tmp_path):
@@ -20,5 +20,7 @@ def test_a_late_file_does_not_end_the_drills_of_a_day_without_its_other_captures
     assert keyed(day.drill("src,dst"), "src", "dst") == sums(first + late, lambda packet, _: packet.pair)
     with pytest.raises(NotFound, match="expired or can't be read"):
         day.drill("src,dport")
-    with pytest.raises(HypersumError, match="`drill` with --proto and --port"):
-        run(tmp_path / "s", f"drill {DAY} --by src --tap tap --service udp/53")
+    right = sums(first + late, lambda packet, service: packet.pair[:1] if service == "udp/53" else None)
+    assert (
+        keyed(ask(tmp_path / "s", "drill", DAY, "--by=src", "--tap=tap", "--service=udp/53"), "src") == right
+    )

@@ -60,9 +60,10 @@ def test_triples_of_no_bytes_are_still_of_bytes(store, tmp_path):
 
 def test_no_report_calls_bytes_packets(store, tmp_path):
     day = hypersum.open(store).day(DAY).bytes
-    for report in day.series, lambda: day.host(HOST), lambda: day.seen(HOST):
-        with pytest.raises(hypersum.HypersumError, match="reports packets"):
-            report()
+    total, (sighting,) = day.host(HOST).total, day.seen(HOST)
+    assert sighting.bytes == total.sent + total.received == total.sent_bytes + total.received_bytes
+    assert day.series().to_pandas()["bytes"].sum() == day.sum()
+    assert not hasattr(sighting, "packets") and not hasattr(day.series()[0], "packets")
     (groups := tmp_path / "groups.csv").write_text("0.0.0.0/0,old\n::/0,new\n")
     assert day.group(groups).to_pandas()["bytes"].sum() == day.sum()
     ipv4 = day["0.0.0.0/0", :]
@@ -86,7 +87,8 @@ def test_a_finding_has_its_bytes_and_busiest_services(store):
         sizes = [sum(packet.wire for packet, _ in own if packet.pair[end] == address) for end in (0, 1)]
         assert [found["sent_bytes"], found["received_bytes"]] == sizes
         counts = Counter(service for _, service in own)
-        assert [counts[name] for name in found["services"]] == [n for _, n in counts.most_common(3)]
+        busiest = [n for _, n in counts.most_common(3) if 10 * n >= len(own)]
+        assert busiest and [counts[name] for name in found["services"]] == busiest
 
 
 @pytest.mark.slow
@@ -117,7 +119,7 @@ def test_a_day_of_0_6_0_gains_them_by_a_rebuild_and_takes_them_to_an_archive(tmp
     try:
         for store in Path("build"), local.up(directory).client_file:
             of_captures = keyed(links(store, "src,dst"), "src", "dst")
-            with pytest.raises(NotFound, match="has no bytes or services"):
+            with pytest.raises(NotFound, match="has no bytes"):
                 links(store, "service")
             run("rebuild", stores.DAY, "--store", store)
             assert keyed(ask(store, "query", stores.DAY, "--bytes"), "src", "dst") == of_captures

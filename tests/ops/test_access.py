@@ -8,10 +8,11 @@ import pytest
 import yaml
 from prometheus_client.parser import text_string_to_metric_families
 
-from hypersum.deploy.setup import ALERTS
+from hypersum.deploy.setup import ALERTS, DASHBOARDS
 from hypersum.periods import parse_day
 from hypersum.protocol import api
-from hypersum.protocol.tokens import limited_form
+from hypersum.protocol.asking import pass_for
+from hypersum.protocol.tokens import limited_form, token_digest
 from hypersum.server.node import Node
 from hypersum.server.routes import Routes
 from tests.client.commands import Traffic, run
@@ -20,18 +21,21 @@ from tests.support.ops.routes import ask
 
 TAP = {
     *("PUT /v1/captures/x/x", "PUT /v1/shards/x", "PUT /v1/files/x", "POST /v1/get-stamp"),
-    *("POST /v1/ask-for-room", "PUT /v1/trials/x"),
+    *("POST /v1/ask-for-room", "PUT /v1/trials/x", "POST /v1/check-in"),
     *(f"POST /v1/{name}" for name in ("reserve", "sign-off", "get-roster", "open-upload", "drop-upload")),
     *(f"POST /v1/{name}" for name in ("await-ready", "count-piece", "protect", "end-upload", "send-bundle")),
 }
-READ = {
-    *("GET /v1/blobs/x/x", "GET /v1/whole-blobs/x/x", "GET /v1/metrics", "POST /v1/list-versions"),
+ASK = {"POST /v1/ask", "GET /v1/metrics", "POST /v1/get-roster", "POST /v1/get-stamp"}
+READ = ASK | {
+    *("GET /v1/blobs/x/x", "GET /v1/whole-blobs/x/x", "POST /v1/list-expired", "POST /v1/list-versions"),
     *(f"POST /v1/{name}" for name in ("get-roster", "get-status", "list-days", "get-day", "find-manifest")),
     "POST /v1/get-roots",
     "POST /v1/get-home",
     "POST /v1/note-run",
+    "POST /v1/note-archived",
     "POST /v1/get-stamp",
     *(f"POST /v1/{name}" for name in ("list-receipts", "list-taps", "recount", "captures", "jobs/x")),
+    "POST /v1/list-retracted",
 }
 
 
@@ -58,6 +62,9 @@ def routes(cluster, tmp_path):
 
 
 def test_each_route_admits_exactly_its_roles(cluster, routes):
+    def pass_of(token):
+        return pass_for(token_digest(token), cluster.config.secret)
+
     peer = {route for route in routes if " /peer/" in route}
     assert set(routes) - peer > TAP | READ
     assert len(peer) > 10
@@ -66,6 +73,10 @@ def test_each_route_admits_exactly_its_roles(cluster, routes):
         ("0" * 64, set()),
         (create(cluster, "tap"), TAP),
         (create(cluster, "read"), READ),
+        (asker := create(cluster, "ask"), ASK),
+        (pass_of(asker), READ - {"POST /v1/ask", "GET /v1/metrics", "POST /v1/captures", "POST /v1/recount"}),
+        (pass_of(cluster.config.admin_token), READ - {"POST /v1/ask", "GET /v1/metrics"}),
+        (pass_for(token_digest(asker), "another cluster's secret"), set()),
         (cluster.config.admin_token, set(routes) - peer),
         (limited_form(cluster.config.admin_token), TAP | READ),
         (cluster.config.secret, peer | {"POST /v1/get-status"}),
@@ -109,7 +120,7 @@ def test_a_token_works_everywhere_once_created_and_nowhere_once_revoked(cluster)
         )
 
 
-def test_the_alert_rules_use_only_metrics_that_are_served(cluster):
+def test_the_alert_rules_and_the_dashboard_use_only_metrics_that_are_served(cluster):
     token = create(cluster, "read")
     run("tap", "add", 'a "tap"', "--store", cluster.client_file)
     with connect(cluster) as client:
@@ -120,5 +131,6 @@ def test_the_alert_rules_use_only_metrics_that_are_served(cluster):
     served = {sample.name for family in families for sample in family.samples}
     (group,) = yaml.safe_load(ALERTS.read_text())["groups"]
     used = {name for rule in group["rules"] for name in re.findall(r"hypersum_\w+", rule["expr"])}
+    used |= {*re.findall(r"hypersum_\w+", (DASHBOARDS / "health.json").read_text())}
     assert len(used) > 8
     assert used <= served

@@ -1,12 +1,14 @@
 """Which etcd may take over a member's folder, and that a folder which can't be read is not a new one."""
 
 import asyncio
+import contextlib
 
 import pytest
 
 from hypersum.errors import HypersumError
 from hypersum.etcd import folder, onlooker, process
 from hypersum.etcd.gate import Progress
+from hypersum.store.blobs import Blobs
 from tests.support.permissions import unreadable
 
 VERSIONS = [
@@ -64,3 +66,25 @@ def test_an_onlooker_that_cannot_read_its_memory_waits_until_it_can(tmp_path, ca
 
     folder.write_progress(tmp_path, memory := Progress("founded", seen=(7, 7, 5)))
     assert asyncio.run(main()) == memory
+
+
+@pytest.mark.parametrize("checks_before", [0, 1, 2])
+def test_no_record_is_written_to_a_disk_that_is_mounted_meanwhile(tmp_path, checks_before):
+    root, disk = tmp_path / "node", tmp_path / "disk"
+    root.mkdir(), disk.mkdir()
+    folder.write_progress(disk / "etcd", own := Progress("founded", 1234))
+    (blobs := Blobs(root)).keep_to_disk()
+    checks = []
+
+    def mount_if_due():
+        if len(checks) == checks_before:
+            root.rename(tmp_path / "bare"), disk.rename(root)
+
+    def require_disk():
+        checks.append(blobs.require_disk())
+        mount_if_due()
+
+    mount_if_due()
+    with contextlib.suppress(OSError):
+        folder.write_progress(root / "etcd", Progress("afresh", 7), require_disk)
+    assert not disk.exists() and folder.recorded(root / "etcd") == own

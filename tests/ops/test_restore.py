@@ -8,6 +8,7 @@ from contextlib import contextmanager
 import pytest
 from msgspec.structs import replace
 
+from hypersum.analysis.reader.measured import wait_for as wait_for_table
 from hypersum.deploy import local
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.plan import records
@@ -33,7 +34,8 @@ def local_nodes(nodes):
             process.wait()
 
 
-def test_versions_numbers_sign_offs_and_tokens_come_back_without_a_backup(start_cluster):
+@pytest.mark.parametrize("waits_for_table", [False, True])
+def test_versions_numbers_sign_offs_and_tokens_come_back_without_a_backup(start_cluster, waits_for_table):
     cluster, day = start_cluster(6), Day(DAY)
     store = "--store", cluster.client_file
     with connect(cluster) as client:
@@ -44,11 +46,17 @@ def test_versions_numbers_sign_offs_and_tokens_come_back_without_a_backup(start_
         for name in "kept", "revoked":
             run("token", "create", name, "--role", "read", *store)
         run("token", "revoke", "revoked", *store)
-        before = client.receipts(DAY), client.manifest(DAY), client.manifest(DAY, version=1)
+        if waits_for_table:
+            assert wait_for_table(client, client.manifest(DAY), may_move=False).is_whole
+        receipts, before = client.receipts(DAY), [client.manifest(DAY), client.manifest(DAY, version=1)]
         lose_catalog(cluster)
         assert "gone backwards" in run("health", *store, code=2).out
         run("cluster", "restore", *store)
-        assert (client.receipts(DAY), client.manifest(DAY), client.manifest(DAY, version=1)) == before
+        assert client.receipts(DAY) == receipts
+        for old, new in zip(before, [client.manifest(DAY), client.manifest(DAY, version=1)], strict=True):
+            has_gained_table = new.is_whole and not (old.is_whole or waits_for_table)
+            assert new == (replace(old, table=new.table) if has_gained_table else old)
+        assert wait_for_table(client, client.manifest(DAY), may_move=False).is_whole
         assert client.call(api.GetDay(DAY)).signed_off == ("north",)
         assert [token.name for token in client.call(api.ListTokens())] == ["admin", "kept"]
         day.send(client, 1)

@@ -122,6 +122,12 @@ def test_units_that_could_not_work_are_not_written(tmp_path, words):
     assert not (tmp_path / "units").exists()
 
 
+def test_another_taps_client_file_is_refused(tmp_path):
+    with pytest.raises(HypersumError, match="west"):
+        write_units(tmp_path, tap="west")
+    assert write_units(tmp_path, "--tap", "west", tap="west")
+
+
 @pytest.mark.parametrize(("is_own", "mode"), [(False, 0o755), (True, 0o500)])
 def test_a_folder_in_which_tcpdump_could_not_begin_its_second_file_is_refused(tmp_path, is_own, mode):
     (spool := tmp_path / "east").mkdir(mode)

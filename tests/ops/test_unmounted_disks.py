@@ -1,13 +1,18 @@
 """What an operator sees and does when real nodes' disks aren't mounted."""
 
 import json
+import os
+import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from hypersum.deploy import local
-from hypersum.deploy.local_processes import has_ended, spawn
+from hypersum.deploy.local_processes import has_ended, spawn, stop
 from hypersum.etcd.folder import recorded
+from hypersum.node.label import has_served
+from hypersum.protocol import api
 from tests.client.commands import health, run, wait_for
 from tests.ops.days import Day, connect
 from tests.ops.etcd_rig import needs_etcd
@@ -47,6 +52,30 @@ def test_each_command_names_the_empty_folder_until_the_word_is_given_once(start_
     assert "has served" in run("cluster", "new-disk", node.dir, code=1).err
 
 
+@pytest.mark.slow
+@pytest.mark.skipif(os.geteuid(), reason="it mounts a file system")
+def test_a_word_under_a_real_mount_lets_no_node_in(start_cluster):
+    cluster = start_cluster(4)
+    node, store = cluster.nodes[3], ("--store", cluster.client_file)
+    stop([node.pid])
+    shutil.rmtree(node.dir)
+    run("cluster", "new-disk", node.dir)
+    # The mount is in a namespace of its own, and ends with the node.
+    script = 'mount -t tmpfs disk "$0" && touch "$0/new-disk" && exec "$@"'
+    if subprocess.run(["unshare", "--mount", "true"]).returncode:
+        pytest.skip("it may not make a mount namespace")
+    pid = spawn(["unshare", "--mount", "sh", "-c", script, node.dir, *node.command], node.log)
+    with connect(cluster) as client:
+        wait_for(
+            lambda: any(m.seat.below == 0 for m in client.call(api.NODES_ONLY).roster.members), "it joins"
+        )
+    stop([pid])
+    spawn(node.command, node.log)
+    health(*store, code=1, shows=lambda done: "folder of 3 is empty or unmounted" in done.out)
+    wait_for(lambda: "lacks the mount that node 3 had" in node.log.read_text(), "it says why")
+    assert not has_served(Path(node.dir))
+
+
 @needs_etcd
 @pytest.mark.parametrize("count", [1, 3])
 def test_control_nodes_wait_until_their_disks_are_mounted_over_them(start_cluster, count):
@@ -64,7 +93,7 @@ def test_control_nodes_wait_until_their_disks_are_mounted_over_them(start_cluste
         health(*store, code=2, shows=lambda done: "folder of 0 is empty" in done.out)
         wait_for(lambda: recorded(Path(bare[0].dir, "etcd")).revision > before[0].revision, "etcd serves")
     else:
-        health(*store, code=2, shows=lambda done: "gone backwards" in done.out)
+        health(*store, code=2, shows=lambda done: "gone backwards" in done.out and "Mount any" in done.out)
         assert "is empty: mount its disk" in run("cluster", "restore", *store, code=1).err
     for node in bare:
         mount(node)

@@ -10,6 +10,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from unittest.mock import patch
+from zlib import crc32
 
 from msgspec.structs import replace
 
@@ -20,6 +21,7 @@ from hypersum.control.state.fullness import LIKE_SIZE
 from hypersum.errors import Unavailable
 from hypersum.node.label import declare_new
 from hypersum.protocol import api
+from hypersum.protocol.api.nodes import Seat
 from hypersum.protocol.config import ClusterConfig, Control, Settings
 from hypersum.protocol.messages import FoundCatalog, ReserveFrom
 from hypersum.store.blobs import Blobs
@@ -55,8 +57,14 @@ class Machine:
     volume: str = ""  # Those with the same one share a disk, whose size and foreign bytes they all state.
     runs_on: str = ""  # As `--machine`, for those that stand for the nodes of one machine.
     read_only: bool = False
+    seat: Seat | None = None
+    own_volume: str = ""  # Set for a disk of a service, as its `Member.volume`.
     settings: Settings | None = None
     host: Running | None = None
+
+    def __hash__(self):
+        """So a set of machines has the same order in every run."""
+        return crc32(self.folder.name.encode())
 
     @property
     def running(self):
@@ -151,6 +159,7 @@ class Site:
         me = api.Member(
             machine.id, machine.address, machine.zone, 1, machine.control, machine=machine.runs_on
         )
+        me = replace(me, seat=machine.seat, volume=machine.own_volume, role="disk" * bool(machine.own_volume))
         disk = type("Disk", (_Disk,), {"machine": machine})
         machine.host = self.network.hosts[machine.address] = Running(config, me, machine.folder, disk)
 

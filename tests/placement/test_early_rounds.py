@@ -30,15 +30,15 @@ def test_the_round_begins_with_the_last_receipt_and_publishes_only_after_the_sig
         for tap in "tap", "other":
             await site.ask(api.SetTap(tap, True))
         await site.ask(api.SignOff(day=DAY, tap="other"))
-        with noting(runner.Runner, "_lead", steps := []):
+        with noting(runner.Runner, "lead", steps := []):
             await site.send(capture(DAY, 0, STRIPED))
             await asyncio.sleep(1)
-            assert steps == ["_lead"] and not (await site.ask(api.GetDay(DAY))).included
+            assert steps == ["lead"] and not (await site.ask(api.GetDay(DAY))).included
             if signs_off:
                 await site.ask(api.SignOff(day=DAY, tap="tap"))
             await asyncio.sleep(0.3 if signs_off else 2)
             day = await site.ask(api.GetDay(DAY))
-            assert (steps, day.included_packets, day.version) == (["_lead"], STRIPED, signs_off)
+            assert (steps, day.included_packets, day.version) == (["lead"], STRIPED, signs_off)
 
     run(scenario, tmp_path)
 
@@ -51,8 +51,8 @@ def test_copies_are_shown_beside_a_round_and_again_after_a_long_one(tmp_path, ro
         await asyncio.sleep(30)
         asyncio.get_running_loop().thread_delay_s = lambda: 0.003  # A stalled thread would make it long.
         steps = []
-        with noting(runner.Runner, "_lead", steps, round_s), noting(runner, "require_whole", steps):
+        with noting(runner.Runner, "lead", steps, round_s), noting(runner, "require_whole", steps):
             await site.fill([-1], sizes=[20])
-        assert steps == ["require_whole", "_lead", *again]
+        assert steps == ["require_whole", "lead", *again]
 
     run(scenario, tmp_path)

@@ -219,11 +219,12 @@ def test_captures_expire_during_a_long_move(tmp_path):
         await site.fill(range(-15, 0))
         await site.add("a")
         await asyncio.sleep(20)
-        async with asyncio.timeout(60):  # At this rate the journal's copies can take that long to move first.
+        async with asyncio.timeout(150):  # At this rate, the journal is first read for over a minute.
             while (await site.health()).keys() != {"moving"}:
                 await asyncio.sleep(1)
         await site.fill([0])
         await no_captures_are_left(site, 120)
+        assert "moving" in await site.health()
 
     run(scenario, tmp_path, repair_bytes_per_s=2000, keep_captures_s=90)
 
@@ -344,7 +345,7 @@ def test_drains_and_expiry_go_on_while_a_node_keeps_rebooting(tmp_path):
                 site.boot(machines[4])
                 await asyncio.sleep(15)
 
-        owing = {name for name, day in layout.days(await site.ask(api.Backup())).items() if day.owes_measures}
+        owing = {name for name, day in layout.days(await site.ask(api.Backup())).items() if day.owes_table}
         await asyncio.sleep(15)
         assert kept_captures(site)
         rebooting = asyncio.ensure_future(reboot())
@@ -353,7 +354,7 @@ def test_drains_and_expiry_go_on_while_a_node_keeps_rebooting(tmp_path):
         ) as reads:
             await site.drain(machines[8], patience_s=60)
             await no_captures_are_left(site, 150)
-        # A day's manifests are read once when it gains its bytes and services, and never for a reboot.
+        # A day's manifests are read once when it gains its table, and never for a reboot.
         blobs = [call.args[1].ref.blob for call in reads.call_args_list]
         assert len(blobs) == len(set(blobs)) and set(map(folder_of, blobs)) <= owing
         rebooting.cancel()

@@ -76,7 +76,7 @@ async def filled(site):
 def test_busy_nodes_even_their_disks_out_only_once_appends_have_stopped(tmp_path):
     async def scenario(site):
         machines, term = await filled(site)
-        term.appended_s, capacity = inf, 2 * max(machine.used_bytes() for machine in machines)
+        term.appended_s, capacity = inf, int(1.3 * max(machine.used_bytes() for machine in machines))
         for machine in machines:
             machine.host.node._usage.share = 0.9
         await asyncio.sleep(2)
@@ -97,9 +97,9 @@ def test_uneven_disks_are_left_alone_while_they_have_ample_room(tmp_path):
         machines, term = await filled(site)
         state = term.state
         used, groups = max(machine.used_bytes() for machine in machines), dict(state.groups)
-        for times, moves in (5, False), (2, True):
+        for times, moves in (5, False), (2, False), (1.3, True):
             for machine in machines:
-                machine.capacity = times * used * (2 if machine is machines[8] else 1)
+                machine.capacity = int(times * used) * (2 if machine is machines[8] else 1)
             await asyncio.sleep(60)
             assert (state.groups != groups) == moves
 

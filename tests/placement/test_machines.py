@@ -134,8 +134,9 @@ def test_an_older_version_outlasts_three_disks_being_replaced(tmp_path):
 
 def test_a_disk_that_is_started_under_another_id_and_address_keeps_its_slots(tmp_path):
     async def scenario(site):
-        machine = (await filled(site))[6]
+        workers = (await filled(site))[6:]
         await until_exact(site)  # A shard that an upload did without is surplus, and goes anyway.
+        machine = max(workers, key=lambda one: sum(".stripe" in name for name in one.blobs()))
         before = {name: path.stat().st_ino for name, path in machine.blobs().items() if ".stripe" in name}
         site.stop(machine)
         machine.id, machine.address = "moved", "moved:1"

@@ -78,12 +78,12 @@ def test_a_days_record_stays_small_however_often_it_is_published(tmp_path, monke
         await site.found("aaa")
         await publish_often(site, 20)
         day = records.decode(record := (backup := await site.ask(api.Backup()))[f"day/{DAY}"], Day)
-        # Its first close, and each snapshot's bytes, add a fixed size.
-        fixed = [len(records.encode(one)) for one in (day.first_close, *(s.measured for s in day.snapshots))]
+        # Its first close, and each snapshot's table, add a fixed size.
+        fixed = [len(records.encode(one)) for one in (day.first_close, *(s.table for s in day.snapshots))]
         assert len(record) - sum(fixed) < 800 and max(fixed) < 300
         assert len([key for key in backup if key.startswith(layout.SHELVES)]) == 3
         async with asyncio.timeout(15):  # The last gains its bytes, though simulated threads may stall.
-            while (await site.ask(api.FindManifest(DAY, version=20))).measured.cutoff < 20:
+            while (await site.ask(api.FindManifest(DAY, version=20))).table.cutoff < 20:
                 await asyncio.sleep(0.25)
         found = [await site.ask(api.FindManifest(DAY, version=number)) for number in range(1, 21)]
         site.stop(coordinator := await site.coordinator())

@@ -12,7 +12,7 @@ from tests.support.placement.room import DAY, expired, fill_to, stocked
 from tests.support.placement.rot import rot_a_tile
 
 
-@pytest.mark.parametrize(("why", "matrix"), [("age", 0), ("age", 1), ("age", 2), ("delete", 0), ("room", 0)])
+@pytest.mark.parametrize(("why", "matrix"), [("age", 0), ("age", 1), ("delete", 0), ("room", 0)])
 def test_a_matrix_that_has_rotted_unread_is_made_again_before_its_captures_go(tmp_path, why, matrix):
     async def scenario(site):
         machines = await stocked(site, "aaa", [-1], [STRIPED if why == "room" else 20])

@@ -106,7 +106,7 @@ def test_a_drain_advises_no_deletion_of_a_whole_matrix(tmp_path, lost):
         else:
             await site.ask(api.Delete(OLD, captures_only=True))
             (day,) = await site.ask(api.ListVersions())
-            owner = day.measured.roots[0].ref.blob.partition(".")[0]
+            owner = day.columns.roots[0].ref.blob.partition(".")[0]
             holder = next(m for m in machines[::-1] if any(f"{owner}.tile" in name for name in m.blobs()))
             lose(site, lambda name: name.startswith(f"{owner}.manifest"))
         site.stop(*machines)

@@ -64,7 +64,7 @@ def test_one_machine_costs_no_capture(tmp_path, fault):
 
 
 def test_the_room_that_a_long_rebuild_takes_costs_no_capture(tmp_path):
-    lead = Runner._lead
+    lead = Runner.lead
 
     async def scenario(site):
         machines = await stocked(site, "aaa", [-2, -1], [STRIPED])
@@ -77,7 +77,7 @@ def test_the_room_that_a_long_rebuild_takes_costs_no_capture(tmp_path):
             await asyncio.sleep(20)
             return await lead(runner, band)
 
-        with patch.object(Runner, "_lead", long_and_large):
+        with patch.object(Runner, "lead", long_and_large):
             await site.publish(DAY, api.Rebuild)
         await asyncio.sleep(60)
         assert not await expired(site) and "full-disk" not in await site.health()
@@ -155,7 +155,7 @@ def test_a_rebuild_that_fails_on_full_disks_for_another_reason_names_that(tmp_pa
         for machine in machines:
             machine.foreign_bytes = int(0.86 * machine.capacity)
         await asyncio.sleep(3)
-        with patch.object(Runner, "_lead", side_effect=Unavailable("the lead is gone")):
+        with patch.object(Runner, "lead", side_effect=Unavailable("the lead is gone")):
             await site.ask(api.Rebuild(DAY))
             await asyncio.sleep(5)
         assert "the lead is gone" in (await site.ask(api.GetDay(DAY))).called_off

@@ -9,9 +9,12 @@ from hypersum.control.audit.copy_check import are_in_place
 from hypersum.control.state.spreading import SpreadingRoom
 from hypersum.control.upkeep.janitor import Janitor
 from hypersum.node.storage import Storage
+from hypersum.paths import listed
+from hypersum.store.blob_names import new_owner
+from hypersum.store.blobs import Blobs
 from tests.placement.disks import at_risk, promised, sound_copies
 from tests.placement.site import CAPACITY, STRIPED, day_after, run
-from tests.support.placement.room import expired, fill_to
+from tests.support.placement.room import DAY, expired, fill_to
 from tests.support.placement.shared_machines import found, on_disks, stated, until_both_are
 
 
@@ -103,7 +106,6 @@ def files_until_a_capture_goes(folder, shape, capacity=None):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(raises=AssertionError, reason="C801: under some schedules a capture goes one file sooner")
 def test_uploads_get_the_room_that_they_would_have_had_and_then_go_on(tmp_path):
     """That room depends on where the first files fell and on what a day stores, so it is measured too."""
     with patch.object(SpreadingRoom, "spreads", lambda *_: False):
@@ -115,6 +117,41 @@ def test_uploads_get_the_room_that_they_would_have_had_and_then_go_on(tmp_path):
 def test_uploads_get_the_room_of_added_copies_and_then_go_on(tmp_path):
     """The disks have a fixed size. Sized by the fullest, they shrink if the first files fall more evenly."""
     assert files_until_a_capture_goes(tmp_path / "even", "aa aa aa", capacity=545_000) >= 14
+
+
+def test_the_journals_batches_give_their_room_back_before_a_capture_goes_early(tmp_path):
+    """Each move of a copy makes the journal longer, so that its batches would cost captures (C801)."""
+    expire, left = Janitor._expire, []
+
+    async def scenario(site):
+        def journal():
+            return {blob for machine in site.machines for blob in machine.blobs() if "batch" in blob}
+
+        def noting(janitor, day):
+            left.append(journal() & earlier)
+            expire(janitor, day)
+
+        await found(site, "aa a a")
+        await site.fill([-2, -1], sizes=[300])
+        await asyncio.sleep(15)
+        earlier = journal()
+        assert earlier
+        with patch.object(Janitor, "_expire", noting):
+            fill_to(0.8, site.machines)
+            while not left:
+                await site.fill([-1], sizes=[300])
+                await asyncio.sleep(25)
+
+    run(scenario, tmp_path, keep_captures_s=1e8)
+    assert left[0] == set()
+
+
+def test_blobs_are_listed_by_name_in_whatever_order_the_file_system_has_them(tmp_path):
+    blobs, names = Blobs(tmp_path), [f"{DAY}/{new_owner(1)}.tile" for _ in range(20)]
+    for name in names:
+        blobs.put(name, b"x")
+    assert list(blobs.inventory(DAY)) == sorted(names)
+    assert (found := listed(tmp_path / "blobs" / DAY)) == sorted(found)
 
 
 def test_copies_that_had_to_share_a_machine_count_as_stored_for_a_compaction(tmp_path):

@@ -6,7 +6,7 @@ from unittest.mock import patch
 import pytest
 
 from hypersum.control.audit.auditor import Auditor
-from hypersum.control.rounds.measurer import Measurer
+from hypersum.control.rounds.tabler import Tabler
 from hypersum.control.upkeep.janitor import Janitor
 from hypersum.errors import DiskFull
 from hypersum.periods import start_s
@@ -19,19 +19,19 @@ from tests.support.placement.room import expired, fill_evenly, fill_to, stocked
 from tests.support.placement.rot import rot_a_tile
 
 
-def without_passes():
-    return patch.object(Measurer, "_is_due", return_value=False)
+def without_tables():
+    return patch.object(Tabler, "_is_due", return_value=False)
 
 
 async def measured(site):
     days = (await site.coordinator()).host.node.election.coordinator.index.days
-    return [name for name, day in days.items() if day.publication and not day.owes_measures]
+    return [name for name, day in days.items() if day.publication and not day.owes_table]
 
 
 @pytest.mark.slow
 def test_full_disks_add_the_bytes_of_no_more_days_than_must_lose_their_captures(tmp_path):
     async def scenario(site):
-        with without_passes():
+        with without_tables():
             machines = await stocked(site, "aaa", range(-12, 0), [STRIPED])
             await fill_evenly(site, machines)
             await asyncio.sleep(3)
@@ -81,7 +81,7 @@ async def fill_until_uploads_stop(site, machines, least_share=0.8):
 @patch("hypersum.node.storage.MAX_RESERVE_BYTES", 8000)
 def test_disks_that_dwarf_the_reserve_keep_room_for_what_the_oldest_day_lacks(tmp_path, lacks):
     async def scenario(site):
-        with patch.object(Measurer, "_is_due", Measurer._is_due if lacks == "copies" else lambda *_: False):
+        with patch.object(Tabler, "_is_due", Tabler._is_due if lacks == "copies" else lambda *_: False):
             machines = await stocked(site, "aaaa", [-2, -1], [6000] * 2)
             await fill_until_uploads_stop(site, machines)
         if lacks == "copies":
@@ -105,10 +105,10 @@ FULL_ALREADY = pytest.mark.xfail(strict=True, raises=DiskFull, reason="J316: no 
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("least_share", [0.3, pytest.param(0.8, marks=FULL_ALREADY)])
+@pytest.mark.parametrize("least_share", [0.3, 0.8, pytest.param(0.95, marks=FULL_ALREADY)])
 def test_captures_make_room_though_the_bytes_that_their_day_owes_are_large(tmp_path, least_share):
     async def scenario(site):
-        with without_passes():
+        with without_tables():
             machines = await site.found("aaa")
             await site.send(with_many_cells(day := day_after(-1), 0, 1000, 250))
             site.sent[day] += 1000

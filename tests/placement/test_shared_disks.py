@@ -59,16 +59,23 @@ def test_room_is_made_for_all_the_copies_of_a_file_that_would_fit_once(tmp_path)
     run(scenario, tmp_path)
 
 
-def test_another_programs_files_on_the_disk_that_most_nodes_share_cost_no_capture(tmp_path):
+@pytest.mark.parametrize("grows", [False, True])
+def test_another_programs_files_on_the_disk_that_most_nodes_share_cost_no_capture(tmp_path, grows):
     async def scenario(site):
         shared = await site.found("aaa", volume="one")
         await site.add("a")
         await site.fill([-2, -1], sizes=[20_000])
         await asyncio.sleep(15)
-        for machine in shared:
-            machine.foreign_bytes = int(0.8125 * machine.capacity) - used(shared) + 100_000
-        await asyncio.sleep(60)
-        assert not await expired(site) and "has lost much" in (await site.health())["full-disk"]
+        for turn in range(12):  # If it grows, it takes the room that slots leave as they move away.
+            for machine in shared if grows or not turn else ():
+                machine.foreign_bytes = int(0.8125 * machine.capacity) - used(shared) + 100_000
+            await asyncio.sleep(5)
+        assert not await expired(site)
+        if grows:
+            assert "has lost much" in (await site.health())["full-disk"]
+        else:
+            await site.send(capture(day_after(0), 0))
+            assert "full-disk" not in await site.health() and not await expired(site)
 
     run(scenario, tmp_path)
 

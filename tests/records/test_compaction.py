@@ -1,12 +1,13 @@
 """Histories of compacted appends that random ones seldom reach."""
 
 import asyncio
+from unittest.mock import patch
 
 import pytest
 
-from hypersum.archive.measures import begin_with
+from hypersum.archive.columns import begin_with
 from hypersum.plan import records
-from hypersum.plan.compaction import RUN_APPENDS, runs
+from hypersum.plan.compaction import RUN_APPENDS, compaction, runs
 from hypersum.plan.receipt import VOID
 from hypersum.work.gathering import CapturesMissing, gather
 from tests.records.model import DAYS
@@ -18,10 +19,12 @@ async def compact(world):
     ledger = await world.index.ledger(DAYS[0])
     run, _ = next(runs(ledger, ledger.receipts[-1].segment.head, world.index.day(DAYS[0]), ()))
     first, last = ledger.receipts[run[0]].segment, ledger.receipts[run[-1]].segment
-    while ledger.receipts[run[0]] is not VOID:  # A round that starts afresh lists no compaction.
+    for _ in range(20):  # A round that starts afresh lists no compaction.
         world.stored[0][first.head] = run, world.pieces.segment(PACKETS[: last.end], [], parent=first.parent)
         await world.round(0)
-    return ledger.receipts
+        if ledger.receipts[run[0]] is VOID:
+            return ledger.receipts
+    pytest.fail("no round listed the compaction")
 
 
 def test_a_fork_from_within_a_lost_run_is_no_proof_of_the_packets_before_it():
@@ -41,6 +44,21 @@ def test_a_fork_from_within_a_lost_run_is_no_proof_of_the_packets_before_it():
                 3,
                 4,
             )
+
+    asyncio.run(history())
+
+
+def test_a_run_is_compacted_only_once_the_table_has_its_last_append():
+    async def history():
+        async with chain_of(100, 200) as world:
+            with patch.object(world, "add_table"):
+                await world.upload(PACKETS[:300], world.acknowledged[-1][1])
+                await world.round(0)
+            day, ledger = world.index.day(DAYS[0]), await world.index.ledger(DAYS[0])
+            joined = world.pieces.segment(PACKETS[:300], [])
+            assert day.included == 3 and not compaction(ledger, day, [0, 1, 2], joined)
+            world.add_table(DAYS[0])
+            assert compaction(ledger, world.index.day(DAYS[0]), [0, 1, 2], joined)
 
     asyncio.run(history())
 

@@ -140,7 +140,7 @@ OF_RECEIPTS = {
 OTHERS = {
     **dict.fromkeys(("first_received_s", "last_received_s", "requested_s", "doubted_s"), 1.0),
     **dict.fromkeys(("last_version", "deleted", "recounted_for", "rebuilt", "step", "halvings"), 2),
-    **dict.fromkeys(("expired_at", "wrong_version", "taken_version", "taken_cutoff"), 2),
+    **dict.fromkeys(("expired_at", "wrong_version", "taken_version", "taken_cutoff", "retractions"), 2),
     "erased": 1,
     "off_site_files": b"files",
     "mended": (b"first", b"copy"),
@@ -149,6 +149,7 @@ OTHERS = {
     "day": DAY,
     "doubtful": True,
     "unasked": True,
+    "retracting": True,  # The end of the restore sets it wherever it is needed, and it harms no other day.
     "signed_off": ("east",),
     "signed_s": (("east", 7),),
     "own_taps": ("west",),

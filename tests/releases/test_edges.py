@@ -72,6 +72,19 @@ def test_a_capture_that_expired_out_of_turn_takes_no_other_with_it():
     simulate(scenario(), 0)
 
 
+def test_a_receipt_that_had_expired_before_it_fails_no_housekeeping(caplog):
+    """Such a receipt names no upload."""
+
+    async def scenario():
+        await (cluster := with_disks_used(0.1)).migrated()
+        assert await cluster.kept(AFTER) == [True, False, True]
+        await cluster.ask(api.Delete(AFTER, captures_only=True))
+        await asyncio.sleep(60)
+        assert "housekeeping failed" not in caplog.text
+
+    simulate(scenario(), 0)
+
+
 def test_a_capture_that_this_release_refuses_is_kept_and_counts_as_it_did():
     async def scenario():
         await (cluster := with_disks_used(0.1)).migrated()

@@ -12,7 +12,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from hypersum.analysis.store import open_source
+from hypersum.analysis.reader.store import open_source
 from hypersum.deploy import local
 from hypersum.periods import day_of
 from hypersum.plan.ledger import Ledger

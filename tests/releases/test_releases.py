@@ -8,9 +8,9 @@ from pathlib import Path
 
 import pytest
 
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import backups, local
 from hypersum.periods import HOURS, start_s
@@ -21,7 +21,7 @@ from tests.releases.archives import unpack
 from tests.releases.stores import DAY, NEXT_DAY, SETTINGS, make_blank_cluster
 
 # Listed, not searched for, so that an archive can't go missing unnoticed.
-RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "0.10.0"]
 FIRST = ["north/first.pcap", "south/second.pcapng.gz"]
 SECOND = [*FIRST, "north/third.erf"]
 UNPUBLISHED, GROWN = "south/fourth.pcap", "north/grown.pcap"
@@ -161,5 +161,9 @@ def test_a_released_archive_is_taken_back_and_grows(tmp_path):
         run("send", "captures", "--store", store)
         run("publish", DAY, "--store", store)
         check_services(store, 3, [*SECOND, GROWN])
+        run(
+            "archive", DAY, "--to", "again", "--store", store
+        )  # With the old matrices, and a table after them.
+        check_services("again", 3, [*SECOND, GROWN])
     finally:
         local.down(tmp_path / "new")

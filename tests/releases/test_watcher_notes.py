@@ -11,10 +11,11 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from hypersum.tap.disk.facts import IDLE_S
+from hypersum.tap.disk.facts import IDLE_S, digest_of
+from hypersum.tap.run import take_over
 from hypersum.tap.sender import Sender
 from hypersum.tap.sending import send
-from hypersum.tap.state import digest_of, digests_of, host_digest, state_folder
+from hypersum.tap.state import digests_of, host_digest, state_folder
 from tests.client.commands import write
 from tests.releases.watcher_notes import LEFT, LOST, SENT
 from tests.support.client.lost_files import capture_at
@@ -180,3 +181,23 @@ def test_files_that_are_sent_by_hand_before_the_first_start_hold_nothing(tap):
     tap.add("b.pcap", LOST)
     assert not send(Sender(tap), [tap.folder], remove_sent=True).failures and not tap.names()
     assert signs_off(tap)
+
+
+@pytest.mark.parametrize("ending", ["it is upgraded", "--take-over"])
+@pytest.mark.parametrize("release", ["0.5.0", *WITH_DEBTS])
+def test_files_stay_for_another_clusters_watcher_that_has_not_been_upgraded(tap, release, ending):
+    unpack(release, tap)
+    other, remover = tap.config, replace(tap.config, ca_certificate="second", token="second")
+    tap.config = remover
+    tap.add("d.pcap", capture_at(MONDAY, 3000))
+    assert not send(Sender(tap), [tap.folder], remove_sent=True).failures
+    signs_off(tap, remove_sent=True)
+    assert tap.names() == ["a.pcap", "c.pcap", "d.pcap"] and any("--take-over" in one for one in tap.notes)
+    if ending == "--take-over":
+        take_over(Sender(tap), [tap.folder])
+    else:
+        tap.config = other
+        signs_off(tap, remove_sent=True)  # It sends all again, and so has its own word for them.
+        tap.config = remover
+    signs_off(tap, remove_sent=True)
+    assert len(tap.names()) == 1

@@ -33,6 +33,13 @@ from tests.simulation.loop import Loop
 SHAPE = Shape(tile_cells=4000, fan_in=3)
 
 
+class SteadyLoop(Loop):
+    """Its threads never stall, which would give a task a second attempt at random."""
+
+    def thread_delay_s(self):
+        return 0.003
+
+
 def read(blobs, ref):
     if ref.blob not in blobs:
         raise NotFound(ref.blob)
@@ -65,6 +72,7 @@ class Day:
         """With a `folder`, the workers keep indexes there."""
         self.blobs, self.periods, self.truth, self.orders = {}, {}, Counter(), []
         self.calls, self.indexes = 0, folder and Indexes(Cache(folder, Claims(), Calls()))
+        self.homes = {}  # The node of each slot, where their names differ.
         self.pause_s = 60  # Between rounds.
         self._random = random.Random(seed)
 
@@ -87,6 +95,10 @@ class Day:
         return read_tiles(self.part, self.periods[WHOLE_DAY]) if self.periods else ()
 
     @property
+    def layers(self):
+        return {ref for page in self.pages.values() for tile in page.tiles for ref in tile.refs}
+
+    @property
     def starts(self):
         return tuple(band.lo for band in self.periods[WHOLE_DAY].bands)
 
@@ -104,6 +116,9 @@ class Day:
         plan = Plan(self.periods, leaves, workers, SHAPE, merge=merge)
         return plan.bands(plan.kept_starts() or plan.new_starts(self.tiles), "day", round_id)
 
+    def worker_of(self, holder):
+        return Worker(self.homes.get(holder, holder), 1)
+
     def send(self, worker, orders):
         self.orders += orders
         self.calls += 1
@@ -114,13 +129,13 @@ class Day:
 
         def run(band):
             site, dispatch = Site(self.blobs, band.team[0].id), wrap(band, Batching(self.send))
-            return lead(site, band, dispatch, worker_of=lambda holder: Worker(holder, 1))
+            return lead(site, band, dispatch, worker_of=self.worker_of)
 
         async def drive_all():
             return await asyncio.gather(*map(run, bands))
 
         # On virtual time, since a lead repeats the tasks that a slow machine holds up.
-        with asyncio.Runner(loop_factory=Loop) as runner:
+        with asyncio.Runner(loop_factory=SteadyLoop) as runner:
             results = runner.run(drive_all())
         if self.indexes:
             with patch("hypersum.work.indexes.monotonic", lambda: time.monotonic() + self.pause_s):

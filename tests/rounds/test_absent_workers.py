@@ -1,9 +1,12 @@
 """A round goes on without workers that are down or that hang."""
 
 import asyncio
+from functools import partial
+
+from msgspec.structs import replace
 
 from hypersum.plan import schedule
-from tests.rounds.memory import Day
+from tests.rounds.memory import Day, Site
 
 
 def test_others_gather_the_leaves_and_add_to_the_tiles_of_workers_that_are_down():
@@ -19,3 +22,36 @@ def test_the_tasks_of_a_worker_that_hangs_without_being_down_go_to_others(monkey
     monkeypatch.setattr(schedule, "SLOW_S", 0.01)
     (day := Day()).run(day.plan([day.leaf(60_000)]), hanging)
     day.check()
+
+
+def test_tiles_keep_their_owners_when_their_slots_move_or_others_stand_in(monkeypatch):
+    async def save(site, *given, real=Site.save, **named):
+        return replace(await real(site, *given, **named), holders=(f"slot of {site.name}",))
+
+    def adders(**absent):
+        assert not day.run(day.plan([day.leaf(1000)], **absent))
+        return [tile.additions[-1].holders for tile in day.tiles]
+
+    monkeypatch.setattr(Site, "save", save)
+    (day := Day()).homes = {f"slot of {name}": name for name in "abcdef"}
+    day.add(40_000, merge=False)
+    before = adders()
+    day.homes |= {"slot of a": "b", "slot of e": "f"}
+    assert adders() == before and ("slot of a",) in before
+    assert adders(down="a") != before
+    assert adders() == before
+    day.check()
+
+
+def test_a_stragglers_additions_go_to_others_soon_unless_nobody_waits():
+    def overtakes(merge):
+        async def lagging(dispatch, worker, order):
+            await asyncio.sleep(0.6 * (worker == "b" and order.final))  # Of simulated time.
+            return await dispatch(worker, order)
+
+        (day := Day()).add(40_000, merge=False)
+        assert not day.run(day.plan([day.leaf(1000)], merge=merge), lambda _, one: partial(lagging, one))
+        day.check()
+        return {tile.refs[-1].holders != ("b",) for tile in day.tiles if tile.owner == "b"}
+
+    assert (overtakes(merge=False), overtakes(merge=True)) == ({True}, {False})

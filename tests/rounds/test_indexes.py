@@ -15,7 +15,7 @@ from hypersum.store.room import Claims
 from hypersum.work import adding, indexes
 from hypersum.work.indexes import Indexes
 from tests.placement.site import run
-from tests.rounds.memory import Day
+from tests.rounds.memory import Day, Site
 from tests.support.rounds.additions import old_layers_read
 
 
@@ -45,11 +45,64 @@ def test_a_round_that_is_never_committed_leaves_the_index_of_the_one_before(monk
         assert old_layers_read(day, monkeypatch, 100) == 0
 
 
+@pytest.mark.parametrize("rounds", [1, 3])
+def test_an_index_that_has_missed_some_rounds_reads_only_their_additions(monkeypatch, tmp_path, rounds):
+    (day := Day(folder=tmp_path)).add(10_000, merge=False)
+    own, day.indexes = day.indexes, None  # Another worker's attempts win.
+    before = day.layers
+    for _ in range(rounds):
+        day.add(100, merge=False)
+    day.indexes, missed = own, day.layers - before
+    assert 0 < old_layers_read(day, monkeypatch, 100) <= len(missed)
+    assert day.last_read <= missed
+
+
+def test_an_index_that_is_made_from_a_lost_attempt_serves_the_next_round(monkeypatch, tmp_path):
+    (day := Day()).add(10_000, merge=False)
+    day.indexes = Indexes(Cache(tmp_path, Claims(), Calls()))
+    for _ in range(2):  # An old tile gets its index at the second.
+        periods, truth = day.periods.copy(), day.truth.copy()
+        day.add(1000, merge=False)
+        day.periods, day.truth = periods, truth
+    assert old_layers_read(day, monkeypatch, 100) == 0
+
+
+def test_an_owner_that_is_overtaken_for_lack_of_its_indexes_makes_them(monkeypatch, tmp_path):
+    (day := Day()).add(10_000, merge=False)
+    own, bases = Indexes(Cache(tmp_path, Claims(), Calls())), {tile.ref for tile in day.tiles}
+
+    class Crawling(Site):
+        async def slice(self, ref, lo, hi):
+            await asyncio.sleep(100 * (ref in bases))
+            return await super().slice(ref, lo, hi)
+
+    def send(worker, orders):
+        site, kept = (Crawling, own) if worker == "b" else (Site, None)
+        return adding.perform_together(site(day.blobs, worker), orders, kept)
+
+    monkeypatch.setattr(indexes, "LARGE_GAIN", 1)  # These tiles are so small that any round is a backlog's.
+    day.send, day.indexes = send, own
+    day.add(200, merge=False)
+    owned = [tile for tile in day.tiles if tile.ref.holders == ("b",)]
+    assert owned and all(tile.additions[-1].holders != ("b",) for tile in owned)
+    day.add(200, merge=False)
+    day.check()
+    assert all(tile.additions[-1].holders == ("b",) for tile in day.tiles if tile.ref.holders == ("b",))
+
+
 def test_another_process_goes_on_from_the_same_files(monkeypatch, tmp_path):
     (day := Day(folder=tmp_path)).add(10_000, merge=False)
     for _ in range(3):
         day.indexes = Indexes(Cache(tmp_path, Claims(), Calls()))
         assert old_layers_read(day, monkeypatch, 300) == 0
+
+
+def test_a_tile_that_gains_much_is_read_and_its_index_is_made_again(monkeypatch, tmp_path):
+    monkeypatch.setattr(indexes, "BLOCK_CELLS", 50)
+    (day := Day(folder=tmp_path)).add(10_000, merge=False)
+    assert old_layers_read(day, monkeypatch, 2000) > 0
+    assert old_layers_read(day, monkeypatch, 100) == 0
+    day.check()
 
 
 def test_a_tile_has_few_files_and_those_of_replaced_or_cold_tiles_go(monkeypatch, tmp_path):
@@ -87,7 +140,7 @@ def test_a_backlog_makes_no_index_until_a_round_adds_little(tmp_path):
 
 def test_a_merge_that_loses_cells_fails_its_round(monkeypatch, tmp_path):
     (day := Day(folder=tmp_path)).add(10_000, merge=False)
-    monkeypatch.setattr(adding, "add_apart", lambda inputs, cuts: add_apart(inputs[-1:], cuts))
+    monkeypatch.setattr(adding, "add_apart", lambda inputs, cuts, **_: add_apart(inputs[-1:], cuts))
     with pytest.raises(InvariantError, match="in a merge"):
         for _ in range(HARD.additions + 1):  # A background round would write such small tiles again instead.
             day.add(100, merge=False)

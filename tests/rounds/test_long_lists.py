@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from hypersum.analysis.query import verify
 from hypersum.analysis.query.top import top
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.client.cluster import Cluster
 from hypersum.client.net.transport import Transport
 from hypersum.matrix.keys import Section
@@ -63,7 +63,7 @@ def test_a_new_reader_has_a_top_list_after_two_requests(published, monkeypatch):
 
     monkeypatch.setattr(Transport, "stream", noting)
     monkeypatch.setattr("hypersum.client.requester.load", lambda *_: published[0].source.config)
-    monkeypatch.setattr("hypersum.analysis.outline._recent.get", lambda _: None)
+    monkeypatch.setattr("hypersum.analysis.reader.outline._recent.get", lambda _: None)
     with Cluster("client.toml") as reader:
         assert top(View.open(reader, Selection((DAY,))), "fan-out", 1)
     assert list(dict.fromkeys(routes)) == ["find-manifest", "jobs"]

@@ -1,8 +1,11 @@
 """A round of many small leaves is long, though it has few cells. journal/many-leaves.md has the story."""
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
 
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.plan.bands import GATHERERS, MANY_LEAVES, Plan, Shape, Worker
@@ -11,7 +14,8 @@ from hypersum.plan.schedule import TASKS_PER_CORE, Schedule
 from hypersum.plan.stored import LeafEntry, Ref
 from hypersum.plan.task import Result
 from hypersum.plan.tree import Task, levels
-from hypersum.work.band import with_stand_ins
+from hypersum.work.band import drive, with_stand_ins
+from hypersum.work.batching import Batching
 from tests.simulation.loop import simulate
 
 NODES, TEAM = 2000, 45
@@ -70,5 +74,95 @@ def test_nobody_waits_for_stand_ins_once_the_holder_is_back():
         async with asyncio.timeout(4):
             dispatch = with_stand_ins(band, perform, lambda _: asyncio.sleep(200), down, down)
             assert await dispatch("0", order) == Result()
+
+    simulate(scenario(), 0)
+
+
+def test_a_gatherer_gets_all_hours_in_one_call_and_so_does_whoever_attempts_them_again():
+    async def scenario():
+        band, calls = first_band(24 * NODES, hours=24), []
+
+        async def send(worker, orders):
+            calls.append((worker, len(orders)))
+            if worker == "3":
+                await asyncio.sleep(100)
+            return [Result()] * len(orders)
+
+        with patch("hypersum.work.band.levels", lambda *given: [next(levels(*given))]):
+            await drive(band, Batching(send), tuple)
+        assert [count for _, count in calls] == [24] * (TEAM + 1)
+
+    simulate(scenario(), 0)
+
+
+def reads_of_first_level(seconds_of, idle=""):
+    """Return each call's worker and its number of holders. A few seats have all the samples."""
+    refs = (Ref(f"leaf-{n}", (str(n % NODES),), 0, 9) for n in range(24 * NODES))
+    leaves = [
+        LeafEntry(n // NODES, ref, 1, (b"\0" + n.to_bytes(8),) * (n % NODES % 400 == 0))
+        for n, ref in enumerate(refs)
+    ]
+    plan = Plan({}, leaves, [Worker(str(n), int(str(n) != idle)) for n in range(NODES)], Shape())
+    band, calls = replace(plan.bands([FIRST, b"\x01"], "day", "1")[0], helpers=()), []
+
+    async def send(worker, orders):
+        calls.append((worker, len({one.ref.holders for order in orders for one in order.inputs})))
+        await asyncio.sleep(seconds_of(worker))
+        return [Result()] * len(orders)
+
+    with patch("hypersum.work.band.levels", lambda *given: [next(levels(*given))]):
+        simulate(drive(band, Batching(send), tuple), 0)
+    return calls
+
+
+@pytest.mark.parametrize("seconds", [0.1, 10])
+def test_each_holder_is_called_once_however_the_samples_fall_and_however_slow_all_are(seconds):
+    calls = reads_of_first_level(lambda _: seconds)
+    assert len(calls) == TEAM and sum(holders for _, holders in calls) == NODES
+
+
+def test_a_hung_gatherers_hours_go_to_one_other_once_that_has_room():
+    assert len(reads_of_first_level(lambda worker: 1000 if worker == "3" else 10)) == TEAM + 1
+
+
+def test_the_hours_of_a_seat_that_takes_no_work_are_not_scattered():
+    """One worker then has two seats' 48 tasks, and room for 32. Two others take the rest, of both seats."""
+    calls = reads_of_first_level(lambda _: 0.1, idle="3")
+    assert sum(holders for _, holders in calls) < NODES + 5 * TEAM
+
+
+def test_a_bursts_helpers_gather_it_too():
+    def leaf(number):
+        samples = tuple(b"\x01" + (at * 480 + number).to_bytes(8) for at in range(8))
+        return LeafEntry(23, Ref(f"leaf-{number}", (str(number % 214),), 0, 9), 250_000, samples)
+
+    plan = Plan({}, list(map(leaf, range(480))), [Worker(str(n), 1) for n in range(214)], Shape())
+    band = plan.bands([FIRST, *(bytes([2, n]) for n in range(15))], "day", "1")[0]
+    weights = Counter()
+    for task in next(levels(band, {})):
+        weights[task.near] += task.stretch.weight
+    assert len(weights) == band.gatherers + len(band.helpers) > 4 * band.gatherers
+    assert max(weights.values()) < 1.5 * weights.total() / len(weights)
+
+
+@pytest.mark.parametrize(
+    ("in_backlog", "silent_s", "asks"), [(True, 60, False), (False, 60, True), (True, 200, True)]
+)
+def test_a_silent_holder_that_is_up_is_asked_until_it_answers(in_backlog, silent_s, asks):
+    async def scenario():
+        band, clock = first_band(MANY_LEAVES + 1, hours=1), asyncio.get_running_loop().time
+        order, back_s, asked = next(levels(band, {}))[0].order(band, {}), clock() + silent_s, []
+
+        async def perform(*_):
+            return Result(lost=order.inputs[0].ref, silent=True) if clock() < back_s else Result()
+
+        async def find(leaves):
+            asked.append(leaves)
+            await asyncio.sleep(300)
+
+        dispatch = with_stand_ins(replace(band, in_backlog=in_backlog), perform, find, tuple, tuple)
+        async with asyncio.timeout(silent_s + 7):
+            assert await dispatch("0", order) == Result()
+        assert bool(asked) == asks
 
     simulate(scenario(), 0)

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from hypersum.analysis.outline import Outline
+from hypersum.analysis.reader.outline import Outline
 from hypersum.matrix.keys import Section
 from hypersum.matrix.summary import Row, Rows, Summary
 from hypersum.periods import WHOLE_DAY
@@ -62,5 +62,5 @@ def test_a_leaf_of_no_hour_goes_only_into_the_day():
 
 def test_a_manifests_format_can_be_read_without_decompressing_it():
     manifest = Manifest("day", 1, 1, 0, filled().periods, (), {}, (), {})
-    assert records.decode(data := records.encode_manifest(manifest), dict)["format"] == 3
+    assert records.decode(data := records.encode_manifest(manifest), dict)["format"] == 4
     assert records.decode_manifest(data, Ref("", (), 0, 0)) == manifest

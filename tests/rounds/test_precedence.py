@@ -4,14 +4,16 @@ import asyncio
 import threading
 
 import pytest
+from msgspec.structs import replace
 
-from hypersum.analysis.reductions import Tally
-from hypersum.analysis.requests import run_job
-from hypersum.analysis.scan import Answer, Recipe, Scan, Scans, after
+from hypersum.analysis.jobs.key_spans import after
+from hypersum.analysis.jobs.reductions import Tally
+from hypersum.analysis.jobs.requests import run_job
+from hypersum.analysis.jobs.scan import Answer, Recipe, Scan
+from hypersum.analysis.jobs.scanning import Scans
 from hypersum.matrix.keys import FIRST, LAST, Section, is_narrow
 from hypersum.matrix.tile import encode
 from hypersum.node import precedence
-from hypersum.node.readiness import MOST_LOAD
 from hypersum.plan.stored import Ref
 from hypersum.server.jobs import Jobs
 from tests.support.kept.jobs import QUERY, node_with
@@ -43,8 +45,9 @@ def test_a_row_is_answered_while_wide_scans_wait_for_a_round(monkeypatch):
     read, tile = threading.Event(), encode([])
     node = node_with(run_job, read_local=lambda _: read.set() or tile)
 
-    async def scan(jobs, lo, hi):
+    async def scan(jobs, lo, hi, is_of_many=False):
         job = Scans(Recipe(Section.SRC4, Tally()), (Scan(((lo, hi),), ((Ref("a", (), 0, 0),),)),))
+        job = replace(job, is_of_many=is_of_many)
         return job.decoded(await jobs.run(QUERY, job.encoded())) == [Answer()]
 
     async def scenario():
@@ -53,10 +56,11 @@ def test_a_row_is_answered_while_wide_scans_wait_for_a_round(monkeypatch):
         read.clear()
         with node.storage.precedence.working():
             wide = asyncio.gather(*(scan(jobs, bytes([1, n]), b"\x02") for n in range(10)))
+            listed = asyncio.ensure_future(scan(jobs, ROW, after(ROW), is_of_many=True))
             await asyncio.sleep(0.2)
             assert not read.is_set()
             assert await scan(jobs, ROW, after(ROW))
-        assert all(await wide)
+        assert all(await wide) and await listed
 
     asyncio.run(scenario())
 
@@ -88,10 +92,3 @@ def test_no_wide_scan_starts_during_a_close_unless_that_lasts(monkeypatch):
             return await starts(own)
 
     assert [asyncio.run(scenario(hold_s)) for hold_s in (1e9, 0)] == [False, True]
-
-
-@pytest.mark.parametrize("ahead", [False, True])
-def test_only_a_backlogs_step_leaves_no_room_for_a_new_shard(ahead):
-    with (own := precedence.Precedence()).adding(ahead_of_uploads=ahead):
-        assert (own.load >= MOST_LOAD) == ahead
-    assert own.load == 0

@@ -24,3 +24,10 @@ def test_a_closes_additions_all_start_together_but_a_backlogs_would_not_fit_in_m
     stretch = Stretch(FIRST, LAST, gain + tile.cells // READ_SHARE)
     schedule.add([Task(n, 0, 0, stretch, (), (), ("a",), (tile,), (1,), pinned=True) for n in range(400)])
     assert len(schedule.start(0, ())) == at_once
+
+
+@pytest.mark.parametrize(("weight", "at_once"), [(1_200_000, 4), (2**22, 2)])
+def test_fewer_large_partials_are_in_memory_at_once(weight, at_once):
+    schedule = Schedule([Worker("a", 1)])
+    schedule.add([Task(n, 0, None, Stretch(FIRST, LAST, weight), (), (), ("a",)) for n in range(9)])
+    assert len(schedule.start(0, ())) == at_once

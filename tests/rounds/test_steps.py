@@ -13,6 +13,14 @@ from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY
 
 
+def receipt(packets, batch=None):
+    return SimpleNamespace(packets=packets, segment=SimpleNamespace(batch=batch))
+
+
+def test_a_batch_is_one_receipt_of_a_step():
+    assert step_of([receipt(0, SimpleNamespace(members=4))] * 8 * STEP_RECEIPTS, 2, 5) == 4 * STEP_RECEIPTS
+
+
 @pytest.mark.parametrize(
     ("packets", "step"),
     [
@@ -25,12 +33,12 @@ from tests.simulation.loop import DAY
     ],
 )
 def test_how_many_receipts_a_round_takes(packets, step):
-    assert step_of([SimpleNamespace(packets=count) for count in packets], cores=2, tile_cells=5) == step
+    assert step_of([receipt(count) for count in packets], cores=2, tile_cells=5) == step
 
 
 @pytest.mark.parametrize(("packets", "step"), [(STEP_TILES, 10), (0, STEP_RECEIPTS)])
 def test_a_round_that_must_catch_up_takes_several_steps(packets, step):
-    waiting = [SimpleNamespace(packets=packets)] * 10 * step
+    waiting = [receipt(packets)] * 10 * step
     counts = [step_of(waiting, 2, 5, wanted * step) for wanted in (0, 2, 9)]
     assert counts == [step, 2 * step, MOST_STEPS * step]
 

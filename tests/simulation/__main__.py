@@ -28,6 +28,8 @@ TIERS = {
     "restores": restores.run,
     "sets": sets.run,
     "live": live.run,
+    "bundles": live.run_in_bundles,
+    "batches": live.run_in_batches,
     "steps": whole_nodes.run_in_steps,
     "drains": restores.run_with_drains,
     "drafts": drafts.run,

@@ -151,17 +151,18 @@ def longest(files, day):
     ]
 
 
-def wire_bytes(packet):
-    return int.from_bytes(packet.record[12:16], "little")
-
-
-def truth(files, day, weight=lambda _: 1):
-    """Return each period's matrix as a dictionary, by the words of the counting rule."""
+def distinct(files, day):
+    """Return the day's packets that count, by the words of the counting rule."""
     added = {}
     for file in longest(files, day):
         added |= file.by_identity
+    return {identity: packet for identity, packet in added.items() if packet.day == day}
+
+
+def truth(files, day):
+    """Return each period's matrix as a dictionary."""
     matrices = defaultdict(Counter)
-    for packet in added.values():
-        for period in (packet.hour, periods.WHOLE_DAY) if packet.day == day else ():
-            matrices[period].update(dict.fromkeys(packet.keys, weight(packet)))
+    for packet in distinct(files, day).values():
+        for period in packet.hour, periods.WHOLE_DAY:
+            matrices[period].update(packet.keys)
     return matrices

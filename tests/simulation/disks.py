@@ -141,6 +141,10 @@ class MemoryBlobs(Blobs):
     def draft(self, purpose=None, size=0, cached_bytes=0):
         return nullcontext(_Draft(self.root))
 
+    def put_all(self, blobs, purpose):
+        for name, data in blobs.items():
+            self.put(name, data)
+
     def probe(self):
         pass
 

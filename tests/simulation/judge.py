@@ -7,19 +7,23 @@ import asyncio
 import re
 from collections import Counter, defaultdict
 from itertools import combinations
+from operator import le
 
 import xxhash
 
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.periods import WHOLE_DAY
-from hypersum.plan import records
+from hypersum.plan import records, thinning
 from hypersum.plan.day import Day
 from hypersum.plan.pages import read_tiles
 from hypersum.protocol.watermark import Watermark
 from hypersum.store import layout
+from tests.faults.captures import FILE_HEADER
 from tests.matrix.oracle import summed
-from tests.simulation.captures import SHARED_START, truth, wire_bytes
+from tests.simulation.captures import SHARED_START, distinct, truth
 from tests.simulation.copies import Copies, Thing
+from tests.support.capture import columns
+from tests.support.rounds.stored_table import busy_only, table_in
 
 BY_SOURCE = 2  # Keys with a higher first byte are the same cells by destination.
 
@@ -32,6 +36,11 @@ def names(receipts):
     return [receipt.name for receipt in receipts]
 
 
+def _is_less(part, whole):
+    """Whether one minute's sums can be those of only some of another's packets."""
+    return part.packets < whole.packets and part.bytes < whole.bytes and all(map(le, part, whole))
+
+
 class Judge:
     def __init__(self, stored, files):
         self.broken, self.tally, self.trace = [], Counter(), xxhash.xxh3_64()
@@ -40,7 +49,7 @@ class Judge:
         self.unkept = set()  # The files that were ever let go, or lost by more faults than are tolerated.
         self.days, self.ledgers = {}, {}
         self._stored, self._files = stored, {file.name: file for file in files}
-        self._measured = {}  # The blobs of each pair of manifests of bytes and services.
+        self._tables = {}  # The blobs that each snapshot has beside its links, by their manifests.
         self._deleted, self._snapshots, self._versions, self._named = set(), {}, {}, {}
         self._taken, self._names = {}, defaultdict(set)  # By id: each receipt that there has been.
         self._reports = defaultdict(lambda: {(0, 0)})
@@ -84,12 +93,17 @@ class Judge:
         return self._snapshots[newest.manifest][0] if newest else []
 
     def blobs_of(self, snapshot):
-        return self._snapshots[snapshot.manifest][1] | self._measured.get(snapshot.roots[1:], set())
+        return self._snapshots[snapshot.manifest][1] | self._tables.get(snapshot.roots[1:], set())
+
+    def _runs_of(self, snapshot):
+        return records.decode_manifest(self._read(snapshot.manifest.ref), snapshot.manifest.ref).lists
 
     def lists_of(self, snapshot):
+        return [part.ref for run in self._runs_of(snapshot) for part in run.parts]
+
+    def _read_lists(self, snapshot):
         return [
-            run.part.ref
-            for run in records.decode_manifest(self._read(snapshot.manifest.ref), snapshot.manifest.ref).lists
+            records.list_from(self._read(part.ref) for part in run.parts) for run in self._runs_of(snapshot)
         ]
 
     def _read(self, ref):
@@ -98,7 +112,7 @@ class Judge:
     def _read_ledger(self, day):
         prefixes = layout.receipts_prefix(day.day), layout.resent_prefix(day.day)
         keys = (key.decode() for prefix in prefixes for key, _ in self._stored.under(prefix))
-        lists = list(map(self._read, self.lists_of(day.newest))) if day.archived else []
+        lists = self._read_lists(day.newest) if day.archived else []
         return list(layout.each_receipt(day, lists, {key: self._stored.get(key) for key in keys}))
 
     def _committed(self, puts):
@@ -109,6 +123,7 @@ class Judge:
             traced["state/watermark"] = mark.floor, sorted(mark.spared)
         self.trace.update(repr((now_s(), traced)).encode())
         changed = {name: self.day(name) for name in self.days if _has_key(puts, layout.resent_prefix(name))}
+        ledgers = self.ledgers
         shelves = {k.decode(): self._stored.get(k.decode()) for k, _ in self._stored.under(layout.SHELVES)}
         for name, day in (changed := changed | layout.days(puts | shelves)).items():
             before, had = self.day(name), self.receipts(name)
@@ -117,27 +132,32 @@ class Judge:
             for receipt in filter(lambda receipt: receipt.name, self.receipts(name)):
                 self._taken[receipt.id] = receipt
                 self._names[receipt.id].add(receipt.name)
-            self._check_parts(name, len(had) * (day.deleted == before.deleted))
+            self._check_parts(name, len(had) * (day.deleted == before.deleted), ledgers)
             for snapshot in day.snapshots:
                 if snapshot.manifest not in self._snapshots:
                     self._check_snapshot(name, snapshot)
-                if snapshot.roots[1:] not in self._measured:
-                    self._check_measures(name, snapshot)
+                if snapshot.roots[1:] not in self._tables:
+                    self._check_table(name, snapshot)
             self.require(day.expired <= day.published, "P1", f"{name} has let go of unpublished captures")
             self.unkept.update(names(self.receipts(name)[: day.expired]))
             self._check_change(before, had, day)
         if changed:
             self._check_named()
 
-    def _check_parts(self, name, first_new):
+    def _check_parts(self, name, first_new, before):
         """No new receipt is a copy of a kept file, or a merge."""
         receipts = [(at, one) for at, one in enumerate(self.receipts(name)) if one.name in self._files]
         for (_, old), (at, new) in combinations(receipts, 2):
             ours, theirs = self._files[new.name], self._files[old.name]
             if at < first_new:
                 continue
-            is_compared = new.tap == old.tap or min(len(ours.packets), len(theirs.packets)) >= SHARED_START
-            is_repeat = theirs.is_part_of(ours) or (ours.is_part_of(theirs) and old.name not in self.unkept)
+            # A short file meets only its own tap's, and another may have sent the source to one of its days.
+            taps = {one.tap for day in ours.days for one in self.receipts(day) if one.name == old.name}
+            is_compared = taps == {new.tap} or min(len(ours.packets), len(theirs.packets)) >= SHARED_START
+            # A file that counts in another day was judged when it came there, and only fills this one again.
+            is_refill = any(new.name in names(own) for day, own in before.items() if day != name)
+            is_copy = ours.is_part_of(theirs) and old.name not in self.unkept and not is_refill
+            is_repeat = theirs.is_part_of(ours) or is_copy
             self.require(
                 not (is_compared and is_repeat), "P2", f"{new.name} repeats {old.name}, and both count"
             )
@@ -145,8 +165,8 @@ class Judge:
     def _check_change(self, before, had, day):
         self.require(day.deleted == before.deleted, "P1", f"{day.day} was deleted, though nobody asked")
         if day.expired > before.expired:
-            settled = day.newest.is_measured or day.newest.measured.lacks
-            self.require(settled, "P1", f"{day.day} has let go of captures whose bytes are not counted")
+            settled = day.newest.is_whole or day.newest.table.lacks
+            self.require(settled, "P1", f"{day.day} has let go of captures that its table lacks")
         self._check_onward(before, had, day)
 
     def _check_onward(self, before, had, day):
@@ -185,7 +205,9 @@ class Judge:
             records.decode_manifest(self._read(snapshot.manifest.ref), snapshot.manifest.ref),
             self.lists_of(snapshot),
         )
-        listed = [receipt for ref in lists for receipt in records.each_listed(self._read(ref))]
+        listed = [receipt for data in self._read_lists(snapshot) for receipt in records.each_listed(data)]
+        self.tally["amended lists"] += sum(bool(run.amendment) for run in manifest.lists)
+        self.tally["snapshots with batches"] += any(receipt.segment.batch for receipt in listed)
         self._check_listed(name, listed, snapshot.cutoff)
         self.require(not (snapshot.version and manifest.left_out), "P5", f"{name} is published with a gap")
         files = self.files_of(r for n, r in enumerate(listed, 1) if n not in manifest.left_out)
@@ -213,23 +235,34 @@ class Judge:
         self._snapshots[snapshot.manifest] = files, {ref.blob for ref in refs}
         self._reports[name].add((snapshot.cutoff, packets))
 
-    def _check_measures(self, name, snapshot):
-        """A link's cells of services must add up to its packets and its bytes."""
-        files, refs = self._snapshots[snapshot.manifest][0], []
-        for of_services, root in enumerate(snapshot.roots[1:]):
-            manifest, found = records.decode_manifest(self._read(root.ref), root.ref), defaultdict(Counter)
+    def _check_table(self, name, snapshot):
+        """Note its blobs. If it is whole, each row and minute must have the four sums of its packets."""
+        refs = []
+        for root in snapshot.roots[1:]:
+            manifest = records.decode_manifest(self._read(root.ref), root.ref)
             refs += [root.ref, *(part.ref for part in manifest.parts())]
-            for period, entry in manifest.periods.items():
-                for tile in read_tiles(lambda part: self._read(part.ref), entry):
-                    refs += tile.refs
-                    for key, count in summed(map(self._read, tile.refs)):
-                        found[period][bytes([key[0] - 4]) + key[1:-8] if key[0] > 4 else key] += count
-            if snapshot.is_measured:
-                self.tally["matrices of bytes and services"] += 1
-                expected = truth(files, name, lambda packet: wire_bytes(packet) + of_services)  # noqa: B023
-                expected = {n: cells for n, cells in expected.items() if n == WHOLE_DAY or not of_services}
-                self.require(found == expected, "P2", f"{name}: the bytes are not those of its coverage")
-        self._measured[snapshot.roots[1:]] = {ref.blob for ref in refs}
+            for period in manifest.periods.values():
+                refs += (
+                    r for tile in read_tiles(lambda part: self._read(part.ref), period) for r in tile.refs
+                )
+        self._tables[snapshot.roots[1:]] = {ref.blob for ref in refs}
+        if (table := snapshot.table) and snapshot.is_whole:
+            self.tally["tables"] += 1
+            files = self._snapshots[snapshot.manifest][0]
+            found = table_in(table.root, self._read) if table.root else ({}, {})
+            self.require(snapshot.measured or not table.after, "P2", f"{name}: the table omits receipts")
+            had = set(distinct(files[: table.after], name))
+            packets = [packet for key, packet in distinct(files, name).items() if key not in had]
+            seen = {None: columns.seen_in(FILE_HEADER + b"".join(packet.record for packet in packets))}
+            for own, count in zip(found, (columns.rows, columns.minutes), strict=True):
+                own = columns.summed((key._replace(tap=None), values) for key, values in own.items())
+                right = count(seen)
+                if count is columns.minutes and table.without:  # Later files may have added to quiet ones.
+                    quiet = right.keys() - busy_only(right, thinning.BUSY_PACKETS).keys()
+                    parts = {key: own.get(key, columns.Values()) for key in quiet}
+                    right |= {key: part for key, part in parts.items() if _is_less(part, right[key])}
+                    right = {key: values for key, values in right.items() if values.packets}
+                self.require(own == right, "P2", f"{name}: the table is not that of its coverage")
 
     def _check_named(self):
         """Nor may the catalog come to name what has been deleted."""
@@ -285,6 +318,10 @@ class Judge:
         is_gone = "no longer kept" in text and not self.unkept.isdisjoint(self._names[named[1]])
         if "starts like" in text:
             is_due = is_gone and other.packets[0] == file.packets[0]
+        elif lost := re.search("is a copy outside (.*?):", text):
+            rest = {packet for packet in file.packets if packet.day not in lost[1]}
+            were_deleted = all(self.day(name).deleted for name in lost[1].split(", "))
+            is_due = were_deleted and rest and rest <= {*other.packets}
         elif "is a copy" in text:
             is_due = file.is_part_of(other)
         else:

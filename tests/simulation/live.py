@@ -17,9 +17,10 @@ from hypersum.plan import compaction
 from hypersum.plan.day import Day
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import ReserveFrom
-from hypersum.protocol.uploads import PutFile
+from hypersum.protocol.uploads import Bundled, OpenUpload, PutFile, SendBundle
 from hypersum.tap.appends import Chain
 from hypersum.tap.disk.writers import Past
+from hypersum.work import lists
 from tests.faults.captures import as_pcapng
 from tests.simulation.captures import File, draw_forks, file_of, spliced, truth
 from tests.simulation.copies import Thing
@@ -96,6 +97,7 @@ class Followed(History):
     def __init__(self, followed, folder, *arguments, **options):
         super().__init__(*arguments, judge=LiveJudge, **options)
         self.taps = [Tap(file, folder) for file in followed]
+        self.bundles, self.standing = False, {}  # By tap, the last lease that has served.
 
     async def send_some(self):
         following = (self.follow(tap, f"live{n}") for n, tap in enumerate(self.taps))
@@ -125,7 +127,28 @@ class Followed(History):
                         self.sets[day][prefix.name] = prefix
             await asyncio.sleep(random.choice([0, 0, 2]))
 
+    async def bundle(self, label, files, grant=b""):
+        """Send some as `send_appends` does. Each is a `Bundled`, with the file up to its end."""
+        host, began_s, days = self.network.hosts[await self.ask(ReserveFrom(()))], now_s(), self.judge.days
+        if not (lease := self.standing.pop(label, None)):
+            opening = host.node.ingest.open(OpenUpload(label, (1,), nonce=random.randbytes(16)), grant)
+        fresh = lease or await self.on(host, opening)
+        call = SendBundle(
+            fresh.ticket, fresh.placements[0][0].targets, (*(one for one, _ in files),), bool(lease)
+        )
+        acks = await self.on(host, host.handlers[SendBundle](call))
+        for (one, prefix), ack in zip(files, acks, strict=True):
+            if ack:
+                self.judge.on_ack(prefix, ack, began_s, days, one.parent.packets if one.parent else 0)
+                self.judge.tally["appends without a lease"] += bool(lease)
+        self.standing |= {label: fresh} if all(acks) else {}
+        return acks
+
     async def append(self, label, name, append, prefix):
+        if self.bundles and (
+            ack := (await self.bundle(label, [(Bundled(name, append.body, append.parent), prefix)]))[0]
+        ):
+            return ack
         host, chunks = self.network.hosts[await self.ask(ReserveFrom(()))], [b"", append.body]
         head, began_s = PutFile(tap=label, name=name, size=len(append.body), parent=append.parent), now_s()
         days = self.judge.days
@@ -137,14 +160,46 @@ class Followed(History):
         return truth(self.judge.covered(day), day) == truth(self.sets[day].values(), day)
 
 
+class Together(Followed):
+    """Its files are those of one tap, whose appends share a bundle if they are ready together."""
+
+    waiting = None
+
+    async def follow(self, tap, label):
+        await super().follow(tap, "live")
+
+    async def append(self, label, name, append, prefix):
+        async def send(files):
+            await asyncio.sleep(1)
+            self.waiting = None
+            return await self.bundle(label, files)
+
+        if not self.waiting:
+            self.waiting = (files := []), asyncio.ensure_future(send(files))
+        files, sending = self.waiting
+        files.append(own := (Bundled(name, append.body, append.parent), prefix))
+        return (await sending)[files.index(own)] or await super().append(label, name, append, prefix)
+
+
 async def _next(chunks):
     return chunks.pop() if chunks else b""
 
 
-async def run():
+async def run_in_bundles():
+    """The same, with placements that stand through deletions, restores and changes of coordinator."""
+    return await run(bundles=True)
+
+
+async def run_in_batches():
+    """The same, with appends that share their blobs, and lists of receipts that are amended."""
+    with patch.object(lists, "LIST_RECEIPTS", random.choice([1, 2])):
+        return await run(kind=Together, streams=(200, 201, 202, 203))
+
+
+async def run(*, bundles=False, kind=Followed, streams=(200, 201)):
     files = draw_forks(random.randint(2, 4))
     first, start_s = max(files, key=lambda file: len(file.packets)), files[0].start_s
-    longer = (file_of(stream, start_s=start_s, packets=260, cells=5) for stream in (200, 201))
+    longer = (file_of(stream, start_s=start_s, packets=260, cells=5) for stream in streams)
     followed = [spliced(first, min(len(first.packets), random.choice([50, 105, 130])), f) for f in longer]
     files += [File("whole", file.packets[: random.choice([140, 200, 260])]) for file in followed]
     settings = Settings(keep_versions_s=random.choice([0, 3600]), audit_every_s=2, tile_cells=64)
@@ -153,7 +208,8 @@ async def run():
     )
     with compacting, tempfile.TemporaryDirectory() as folder:
         zones, piece_bytes = random.choice(["abca", "abcabc"]), draw_piece_bytes(files)
-        cluster = Followed(followed, folder, files + followed, zones, settings, piece_bytes=piece_bytes)
+        cluster = kind(followed, folder, files + followed, zones, settings, piece_bytes=piece_bytes)
+        cluster.bundles = bundles
         try:
             return await judged(cluster, cluster.schedule())
         finally:

@@ -49,7 +49,9 @@ class LossJudge(Judge):
         ]
 
     def _is_unlisted(self, day):
-        return day.archived and not {ref.blob for ref in self.lists_of(day.newest)} <= self.held()
+        """Only its manifest names the lists of the receipts that have left the catalog."""
+        refs = (day.newest.manifest.ref, *self.lists_of(day.newest)) if day.archived else ()
+        return not {ref.blob for ref in refs} <= self.held()
 
     def _is_sound(self, day):
         return day.newest and self.blobs_of(day.newest) <= self.held()

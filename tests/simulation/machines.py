@@ -11,6 +11,7 @@ from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
 
+from hypersum.etcd.absence import KNOCK_S
 from hypersum.node import label
 from hypersum.node.captures import Captures
 from hypersum.node.receiving import read_blocks
@@ -42,9 +43,23 @@ def on_network(network, stored, piece_bytes):
     idle = SimpleNamespace(
         waiting=False, count=0, is_slow=None, on_worker=lambda: None, run=lambda: asyncio.sleep(10**9)
     )
+
+    async def is_gone(config, _identity, asker, node):
+        """A killed program's port refuses. A machine that is off or cut off has a silent etcd member."""
+        own, theirs = map({one.id: one.address for one in config.control}.get, (asker, node))
+        host, is_cut = network.hosts.get(theirs), not network.cut.isdisjoint([(own, theirs), (theirs, own)])
+        is_dead = not host or host.process.dead
+        await asyncio.sleep(KNOCK_S if is_cut or (host and host.silent) else 0.002)
+        return is_dead or is_cut
+
     parts = {
+        "absence": SimpleNamespace(is_gone=is_gone),
         "Identity": lambda *given: SimpleNamespace(
-            peer_context=None, expires_s=4e9, enrolled_s=0, host=given[3], renew_if_due=lambda: None
+            peer_context=None,
+            expires_s=4e9,
+            enrolled_s=0,
+            host=given[3],
+            renew_if_due=lambda: None,
         ),
         "EtcdMember": lambda *_: idle,
         "Peers": lambda address, _secret, _context, handlers: MemoryPeers(network, address, handlers),

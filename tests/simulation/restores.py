@@ -63,7 +63,7 @@ class RestoreJudge(LossJudge):
         with patch.object(self, "_check_change"), patch.object(self, "_check_parts"):
             super()._committed(entries)
         for name in self.days:  # Only now, since it must know which other days were deleted.
-            self._check_parts(name, 0)
+            self._check_parts(name, 0, {})
         for days, ledgers in self._promises:
             for name, day in days.items():
                 self._check_onward(day, ledgers[name], self.day(name))

@@ -12,7 +12,8 @@ from msgspec.structs import replace
 
 from hypersum.capture import loaded
 from hypersum.control.coordinator import Coordinator
-from hypersum.control.rounds.measurer import GATHER_S
+from hypersum.control.rounds.scheduler import Rounds
+from hypersum.control.rounds.tabler import GATHER_S
 from hypersum.control.state.leases import BACKLOG_LEASES
 from hypersum.errors import Busy
 from hypersum.plan.admission import Offer
@@ -194,21 +195,21 @@ def test_recipes_are_made_ahead_only_outside_a_backlog(backlog):
             stopped.append(self.is_awaited)
             return super().prepare
 
-    with in_backlog(backlog), patch("hypersum.node.shards.LoadedPiece", Piece):
+    with in_backlog(backlog), patch("hypersum.node.chain.LoadedPiece", Piece):
         simulate(with_one_file(), 0)
     assert set(stopped) == {backlog}
 
 
-def test_no_pass_begins_in_a_backlog_though_no_sender_queues_just_then():
+@pytest.mark.parametrize("lags", [False, True])
+def test_a_table_that_lags_in_a_backlog_stands_back_for_no_upload(lags):
     async def scenario():
-        with in_backlog():
+        with in_backlog(), patch.object(Rounds, "sign_s", float("inf")):
             cluster = await with_one_file()
-            await asyncio.sleep(2 * GATHER_S)
-            assert not cluster.judge.day(DAY).newest.is_measured
-        await asyncio.sleep(5)
-        assert cluster.judge.day(DAY).newest.is_measured
+            await asyncio.sleep(GATHER_S / 2)
+            assert cluster.judge.day(DAY).newest.is_whole == lags
 
-    simulate(scenario(), 0)
+    with patch("hypersum.control.rounds.tabler.steps_in", return_value=1 / 3 if lags else 1 / 4):
+        simulate(scenario(), 0)
 
 
 @pytest.mark.parametrize("is_long", [False, True])
@@ -228,6 +229,6 @@ def test_a_round_of_many_leaves_excuses_a_silence_as_a_backlog_does(is_long):
 
     with (
         patch("hypersum.control.rounds.scheduler.MANY_LEAVES", 0 if is_long else 9),
-        patch("hypersum.control.rounds.runner.Runner._lead", lambda *_: asyncio.sleep(100)),
+        patch("hypersum.control.rounds.runner.Runner.lead", lambda *_: asyncio.sleep(100)),
     ):
         simulate(scenario(), 0)

@@ -3,38 +3,49 @@
 import asyncio
 from unittest.mock import patch
 
+import pytest
 from msgspec.structs import replace
 
-from hypersum.control.coordinator import Coordinator
 from hypersum.control.restore import startup
+from hypersum.control.uploads.offers import Offers
 from hypersum.errors import Unavailable
 from hypersum.node import recounting
 from hypersum.plan import records
-from hypersum.plan.admission import Offer
+from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.receipt import VOID, Recount
 from hypersum.protocol import api
 from hypersum.protocol.messages import Admit, AskAll
 from hypersum.store.blob_names import new_owner
+from hypersum.store.commits import Commits
 from hypersum.store.journal import Journal
 from tests.simulation.loop import DAY, simulate
 from tests.support.simulation.restores import FILES, publish, started
 
 
-def test_a_crowd_has_at_most_two_hundred_offers_before_the_next_heartbeat():
+@pytest.mark.parametrize("calls", [1, 4])
+def test_a_crowd_has_at_most_two_hundred_offers_before_the_next_heartbeat(calls):
     async def scenario():
-        cluster, inside, peaks = await started(), set(), []
+        cluster, staged, peaks = await started(), set(), []
         host = cluster.host(await cluster.coordinator())
 
-        async def commit_slowly(_, call):
-            inside.add(call.offer.segment.upload)
-            peaks.append(len(inside))
-            await asyncio.sleep(0.5)
-            inside.remove(call.offer.segment.upload)
+        async def record(own, call):
+            staged.add(key := f"state/{call.offer.segment.upload}/")
+            peaks.append(len(staged))
+            own.term.commits.stage_encoded({key: bytes(13_107)})  # A full-size file's.
+            return Verdict()
 
-        offers = (Admit("0", Offer(replace(VOID.segment, upload=str(n)))) for n in range(1000))
-        crowd = AskAll(Admit.__name__, tuple(map(records.encode, offers)))
-        with patch.object(Coordinator, "answer", commit_slowly):
-            await host.process.spawn(host.node.election.coordinator._answer_all(crowd))
+        async def commit_slowly(commits, puts, *others):
+            await asyncio.sleep(0.5)
+            staged.difference_update(puts)
+            await commit(commits, puts, *others)
+
+        offers = [Admit("0", Offer(replace(VOID.segment, upload=str(n)))) for n in range(1000)]
+        crowds = [
+            AskAll(Admit.__name__, tuple(map(records.encode, offers[at::calls]))) for at in range(calls)
+        ]
+        answer, commit = host.node.election.coordinator._answer_all, Commits._commit
+        with patch.object(Offers, "_admit", record), patch.object(Commits, "_commit", commit_slowly):
+            await asyncio.gather(*(host.process.spawn(answer(crowd)) for crowd in crowds))
         assert len(peaks) == 1000 and max(peaks) <= 200
 
     simulate(scenario(), 0)

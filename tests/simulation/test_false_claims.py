@@ -6,16 +6,20 @@ from functools import partial
 from unittest.mock import patch
 
 import pytest
+from msgspec import json
 from msgspec.structs import replace
 
 from hypersum.client import health
 from hypersum.control.state import events
+from hypersum.node.label import Disk
 from hypersum.node.signing import Signing
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Echo, HeartbeatTeam, Join, TeamEchoes
-from hypersum.protocol.witness import Witness, journal_blob
+from hypersum.protocol.witness import Witness, journal_blob, witness_of
 from hypersum.store.blob_names import JOURNAL, new_owner
+from hypersum.store.catalog import HEAD
+from hypersum.store.commits import decode_head
 from tests.simulation.loop import simulate
 from tests.simulation.restores import Restored
 from tests.support.placement.teams import enroll_in_teams_of_three
@@ -123,19 +127,20 @@ def test_a_worker_cannot_have_other_nodes_make_its_claim():
 def test_one_workers_proof_of_a_lost_commit_halts_the_cluster(sign):
     async def scenario():
         cluster = await enrolled()
-        all_go_back, before = image_of(cluster, *cluster.members), set(cluster.judge.copies.data)
+        all_go_back = image_of(cluster, *cluster.members)
+        last_kept = decode_head(cluster.stored.get(HEAD)).commit
         if sign != "a heartbeat":
             for member in cluster.members:
                 cluster.host(member).node.follower.memory.note = lambda *_: None
-        labels = {disk: disk.label for disk in list(cluster.disks.values())[3:]}
+        workers = list(cluster.disks.values())[3:]
         for file in FILES[:4]:
             await cluster.send(file)
         if sign == "a blob of the journal":
-            new = ((d, b) for d in labels for b in d.blobs if b.startswith(JOURNAL) and b not in before)
-            disk, blob = next(new)
+            journal = ((d, b) for d in workers for b in d.blobs if b.startswith(JOURNAL))
+            disk, blob = next((d, b) for d, b in journal if witness_of(b).commit > last_kept)
             keep = partial(lambda kept: disk.swap(disk.blobs | kept), {blob: disk.blobs[blob]})
         else:
-            disk = next(disk for disk, label in labels.items() if disk.label != label)
+            disk = next(d for d in workers if json.decode(d.label, type=Disk).witness.commit > last_kept)
             keep = partial(setattr, disk, "label", disk.label)
         status = await status_after_restart(cluster, lambda: (all_go_back(), keep()))
         assert f"node {disk.node} saw commit" in status.halted

@@ -1,6 +1,7 @@
 """A cluster of three publishes with a node off, and the day's receipts stay on all three."""
 
 import asyncio
+from collections import Counter
 from contextlib import suppress
 from types import SimpleNamespace
 
@@ -14,12 +15,15 @@ from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.store import index, layout
 from hypersum.store.catalog import MAX_COMMIT_BYTES
+from hypersum.store.commits import Commits
 from tests.simulation.captures import File, file_of, spliced
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.whole_nodes import Cluster
+from tests.support.rounds.stored_table import table_in
 from tests.support.simulation.days import is_readable
 from tests.support.simulation.few_copies import restart_all, stop_the_third
 from tests.support.simulation.lost_data import FILES, failing_rounds, lose_the_last_file
+from tests.support.simulation.tables import failing_steps, recounts
 
 
 async def published_without_a_node():
@@ -134,6 +138,49 @@ def test_a_day_whose_taps_files_begin_alike_publishes_with_a_node_off(monkeypatc
     simulate(scenario(), 0)
 
 
+async def whole_table(cluster):
+    """Return each tap's packets in the day's table, once that has all its receipts."""
+    async with asyncio.timeout(120):
+        while not (newest := cluster.judge.day(DAY).newest).is_whole:
+            await asyncio.sleep(1)
+    found = Counter()
+    for key, values in table_in(newest.table.root, cluster.judge._read)[0].items():
+        found[key.tap] += values.packets
+    return found
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+@pytest.mark.parametrize("state", ["open", "published", "expired"])
+def test_the_table_follows_a_credit_and_reads_only_the_file_that_moved_it(monkeypatch, state, is_killed):
+    async def scenario():
+        *early, whole = alike_files()
+        other, late = (File(tap, file_of(n, start_s=0, packets=5).packets) for n, tap in enumerate("xy", 5))
+        cluster = Cluster([*early, other, whole, late], "abc", Settings(audit_every_s=1))
+        await cluster.start_all()
+        for file in early:
+            await cluster.send(file)
+        await (asyncio.sleep(60) if state == "open" else cluster.publish(api.Publish, DAY))
+        assert await whole_table(cluster) == {"tap0": 20, "tap1": 40}
+        if state == "expired":
+            await cluster.ask(api.Delete(DAY, captures_only=True))
+        with failing_steps():
+            for file in other, whole:
+                await cluster.send(file)
+            await (asyncio.sleep(60) if state == "open" else cluster.publish(api.Publish, DAY))
+            if is_killed:
+                restart_all(cluster, loses_both=False)
+        with recounts() as counted:
+            assert await whole_table(cluster) == {"tap0": 60, "tap1": 60, "x": 5}
+            await cluster.send(late)
+            await cluster.publish(api.Publish, DAY)
+            assert await whole_table(cluster) == {"tap0": 60, "tap1": 60, "x": 5, "y": 5}
+        assert_each_tap_has_its_own(cluster)
+        assert is_killed or len(counted) == 2
+
+    monkeypatch.setattr("hypersum.control.rounds.tabler.step_of", lambda *_: 1)  # It would stop short of it.
+    simulate(scenario(), 0)
+
+
 def test_each_tap_has_its_own_packets_after_a_salvage_if_their_files_begin_alike():
     async def scenario():
         files = [*alike_files(), File("late", file_of(5, start_s=0, packets=5).packets)]
@@ -206,11 +253,11 @@ def test_a_snapshot_with_two_copies_can_change_the_shares_of_any_number_of_recei
         found.append((judge.day(DAY).newest, judge.receipts(DAY)[0]))
 
     monkeypatch.setattr(index, "ARCHIVE_RECEIPTS", 1)
-    found, staged, count = [], [], 20_000
+    found, count = [], 20_000
     simulate(scenario(), 0)
     [(snapshot, old)] = found
     snapshot, new = replace(snapshot, version=1, cutoff=count), replace(old, rules=(99,))
-    commits = SimpleNamespace(stage=lambda puts, deletes=(): staged.append((puts, deletes)))
+    commits = Commits(None, None)
     days = index.DayIndex(commits, {DAY: Day(DAY, receipts=count)}, None)
     days._ledgers[DAY] = SimpleNamespace(receipts=[old] * count)
     assert snapshot.weak and not days.archives(DAY, snapshot, [new] * count)
@@ -219,8 +266,8 @@ def test_a_snapshot_with_two_copies_can_change_the_shares_of_any_number_of_recei
     catalog = Changes(
         dict.fromkeys((layout.receipt_key(DAY, n + 1) for n in range(count)), records.encode(old))
     )
-    for at, (puts, deletes) in enumerate(staged, 1):
-        puts = {key: records.encode(value) for key, value in puts.items()}
+    for at, (encoded, deletes, shared) in enumerate(staged := commits._staged, 1):
+        puts = encoded | {key: records.encode(value) for key, value in shared.items()}
         assert sum(map(len, puts.values())) < MAX_COMMIT_BYTES // 100
         assert (layout.day_key(DAY) in puts) == (at == len(staged))  # So a crash before it changes nothing.
         catalog = catalog.then(Changes(puts, tuple(deletes)))

@@ -14,7 +14,7 @@ from hypersum.node.pushing import Pushing
 from hypersum.node.recounting import NodePieces
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
-from hypersum.work.gathering import BATCHES
+from hypersum.work.gathering import RUNS
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.whole_nodes import Cluster
@@ -38,7 +38,7 @@ async def with_files(count, zones, pause_s=0, unsent=0, **settings):
 @pytest.mark.parametrize("how", ["paused", "killed"])
 def test_holders_that_fail_as_a_round_begins_cost_only_their_own_pieces(how, own_sums, monkeypatch):
     monkeypatch.setattr("hypersum.plan.own_sums.MIN_LEAVES_A_NODE", 1 if own_sums else 16)
-    lead, count, rounds, counted = Runner._lead, NodePieces._count_here, set(), []
+    lead, count, rounds, counted = Runner.lead, NodePieces._count_here, set(), []
 
     async def scenario():
         cluster, clock = await with_files(30, "abc" * 3), asyncio.get_running_loop().time
@@ -56,7 +56,7 @@ def test_holders_that_fail_as_a_round_begins_cost_only_their_own_pieces(how, own
             return count(pieces, job)
 
         began_s = clock()
-        with patch.object(Runner, "_lead", failing), patch.object(NodePieces, "_count_here", counting):
+        with patch.object(Runner, "lead", failing), patch.object(NodePieces, "_count_here", counting):
             await cluster.ask_once(api.Publish(DAY), through=cluster.members[0])
             while not cluster.judge.day(DAY).publication and clock() < began_s + 5:  # In virtual time.
                 await asyncio.sleep(0.1)
@@ -89,7 +89,7 @@ def test_a_background_round_waits_for_a_busy_holder(monkeypatch):
 
 
 def test_a_close_calls_its_leads_while_a_dead_nodes_pieces_are_counted_again():
-    lead, count, led, counted = Runner._lead, NodePieces._count_here, asyncio.Event(), []
+    lead, count, led, counted = Runner.lead, NodePieces._count_here, asyncio.Event(), []
 
     async def leading(runner, band):
         await asyncio.sleep(1)
@@ -108,7 +108,7 @@ def test_a_close_calls_its_leads_while_a_dead_nodes_pieces_are_counted_again():
         victim = max((m for m in cluster.members if not m.control), key=lambda m: held.count(m.id))
         cluster.host(victim).kill(silent=False)
         await asyncio.sleep(6)
-        with patch.object(Runner, "_lead", leading), patch.object(NodePieces, "_count_here", counting):
+        with patch.object(Runner, "lead", leading), patch.object(NodePieces, "_count_here", counting):
             await asyncio.wait_for(cluster.publish(api.Publish, DAY), 10)
         assert len(counted) == held.count(victim.id) and not cluster.judge.broken
 
@@ -117,7 +117,7 @@ def test_a_close_calls_its_leads_while_a_dead_nodes_pieces_are_counted_again():
 
 @pytest.mark.parametrize(("when", "shows"), [("before", 1), ("during", 2)])
 def test_copies_are_shown_again_only_if_a_node_has_restarted_since(when, shows):
-    lead = Runner._lead
+    lead = Runner.lead
 
     async def scenario():
         cluster = await with_files(1, "abcabc", unsent=1)
@@ -135,7 +135,7 @@ def test_copies_are_shown_again_only_if_a_node_has_restarted_since(when, shows):
             await restart("during")
             return await lead(runner, band)
 
-        with patch.object(Janitor, "_pass"), patch.object(Runner, "_lead", leading):
+        with patch.object(Janitor, "_pass"), patch.object(Runner, "lead", leading):
             await restart("before")
             with patch.multiple(runner, require_whole=(show := AsyncMock()), SHOWN_S=60):
                 await cluster.publish(api.Publish, DAY)
@@ -145,7 +145,7 @@ def test_copies_are_shown_again_only_if_a_node_has_restarted_since(when, shows):
 
 
 def test_a_rebuilds_batches_are_counted_side_by_side():
-    count, sizes, together = NodePieces.count, [], asyncio.Barrier(BATCHES)
+    count, sizes, together = NodePieces.count, [], asyncio.Barrier(RUNS)
 
     async def counting(pieces, jobs, prefix):
         sizes.append(len(jobs))
@@ -153,17 +153,17 @@ def test_a_rebuilds_batches_are_counted_side_by_side():
         return await count(pieces, jobs, prefix)
 
     async def scenario():
-        cluster = await with_files(3 * BATCHES - 1, "abc")
-        with patch("hypersum.work.gathering.LEAST_BATCH", 1), patch.object(NodePieces, "count", counting):
+        cluster = await with_files(3 * RUNS - 1, "abc")
+        with patch("hypersum.work.gathering.LEAST_RUN", 1), patch.object(NodePieces, "count", counting):
             await asyncio.wait_for(cluster.publish(api.Rebuild, DAY), 60)
-        assert sizes[:BATCHES] == [3] * (BATCHES - 1) + [2] and not cluster.judge.broken
+        assert sizes[:RUNS] == [3] * (RUNS - 1) + [2] and not cluster.judge.broken
 
     simulate(scenario(), 0)
 
 
 def test_a_publication_does_not_wait_for_the_merges_of_a_small_round(monkeypatch):
     monkeypatch.undo()
-    lead, merging = Runner._lead, []
+    lead, merging = Runner.lead, []
 
     async def merging_for_ever(runner, band):
         if band.merge and any(band.pages.values()):
@@ -172,7 +172,7 @@ def test_a_publication_does_not_wait_for_the_merges_of_a_small_round(monkeypatch
         return await lead(runner, band)
 
     async def scenario():
-        with patch.object(Runner, "_lead", merging_for_ever):
+        with patch.object(Runner, "lead", merging_for_ever):
             cluster = await with_files(2, "abc", pause_s=10)
             await asyncio.wait_for(cluster.publish(api.Publish, DAY), 10)
         assert merging and not cluster.judge.broken
@@ -181,7 +181,7 @@ def test_a_publication_does_not_wait_for_the_merges_of_a_small_round(monkeypatch
 
 
 def test_steps_halve_until_one_fits_a_term():
-    lead = Runner._lead
+    lead = Runner.lead
 
     async def slowly(runner, band):
         await asyncio.sleep(2 * len(band.leaves))
@@ -189,7 +189,7 @@ def test_steps_halve_until_one_fits_a_term():
 
     async def scenario():
         cluster = await with_files(8, "abc", tile_cells=8)
-        with patch.object(Runner, "_lead", slowly):
+        with patch.object(Runner, "lead", slowly):
             await cluster.ask(api.Publish(DAY))
             for _ in range(8):
                 await cluster.ask(api.GetDay(DAY))

@@ -34,11 +34,11 @@ def test_appends_stay_if_their_compaction_is_lost_before_it_is_listed(tmp_path):
         cluster = Followed([file], tmp_path, [file], "abca", Settings(audit_every_s=1, keep_snapshots_s=0))
 
         async def store_and_lose_the_first(*arguments):
-            segment = await store(*arguments)
+            segment = (found := await store(*arguments)).receipt.segment
             if not lost:
                 lost.append(segment.upload)
                 cluster.lose_everywhere(segment.upload)
-            return segment
+            return found
 
         await send_in_four_parts(cluster, file)
         with patch.object(Compactor, "_store", store_and_lose_the_first):

@@ -42,7 +42,7 @@ def test_the_day_outlasts_the_loss_of_the_zone_that_stayed(monkeypatch, keep_cap
         await asyncio.wait_for(cluster.all_copies_are_back(), 90)
         await asyncio.sleep(15)
         assert is_readable(cluster) and cluster.judge.covered(DAY) == FILES and not cluster.judge.broken
-        assert cluster.judge.day(DAY).newest.is_measured
+        assert cluster.judge.day(DAY).newest.is_whole
 
     monkeypatch.setattr(index, "ARCHIVE_RECEIPTS", 1)
     simulate(scenario(), 0)

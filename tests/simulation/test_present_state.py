@@ -105,7 +105,7 @@ def test_a_day_that_cannot_be_mended_gains_no_version_until_it_can():
 
 
 def test_a_day_is_not_given_up_while_a_resend_is_healing_it():
-    lead = Runner._lead
+    lead = Runner.lead
 
     async def slow(runner, band):
         await asyncio.sleep(15)
@@ -119,7 +119,7 @@ def test_a_day_is_not_given_up_while_a_resend_is_healing_it():
             await cluster.ask(api.Publish(DAY))
             await asyncio.sleep(10)
         await cluster.ask(api.Delete(DAY, dry_run=True, give_up=True))
-        with patch.object(Runner, "_lead", slow):
+        with patch.object(Runner, "lead", slow):
             await cluster.send(FILES[-1])
             await is_refused(cluster, api.Delete(DAY, give_up=True), "may yet be published")
             await cluster.publish(api.Publish, DAY)

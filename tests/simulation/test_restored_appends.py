@@ -8,6 +8,7 @@ from unittest.mock import patch
 import pytest
 
 from hypersum.control.rounds.compactor import Compactor
+from hypersum.control.rounds.tabler import Tabler
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.store.blob_names import JOURNAL
@@ -114,11 +115,20 @@ def test_a_restore_needs_no_list_that_the_old_catalog_has_replaced(tmp_path, tru
 
 
 @pytest.mark.parametrize("true_files", [0, 1])
-def test_appends_that_the_old_catalog_has_compacted_and_let_go_are_not_taken_for_lost(tmp_path, true_files):
+@pytest.mark.parametrize("shares_table", [False, True])
+def test_appends_that_the_old_catalog_has_compacted_and_let_go_are_not_taken_for_lost(
+    tmp_path, true_files, shares_table
+):
+    """A shared table with copies on the four would rightly keep the captures while those are away."""
+
     async def scenario():
         with no_compaction():
             cluster, fork = await with_appends(tmp_path)
-            await part(cluster, fork, *FILES[:true_files])
+            while shares_table and cluster.judge.day(DAY).owes_table:
+                await asyncio.sleep(1)
+            is_due = Tabler._is_due
+            with patch.object(Tabler, "_is_due", lambda *given: fork.go_back and is_due(*given)):
+                await part(cluster, fork, *FILES[:true_files])
         await asyncio.sleep(90)
         await packets(cluster)
         await cluster.ask(api.Delete(DAY, captures_only=True))

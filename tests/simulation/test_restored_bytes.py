@@ -3,7 +3,7 @@
 import asyncio
 from unittest.mock import patch
 
-from hypersum.control.rounds.measurer import Measurer
+from hypersum.control.rounds.tabler import Tabler
 from hypersum.errors import Unavailable
 from hypersum.protocol import api
 from tests.simulation.loop import DAY, simulate
@@ -15,7 +15,7 @@ from tests.support.simulation.side_histories import forked
 def test_a_day_whose_captures_the_other_history_let_go_gets_that_ones_bytes():
     async def scenario():
         cluster, fork = await forked()
-        with patch.object(Measurer, "_pass", side_effect=Unavailable("its nodes are busy")):
+        with patch.object(Tabler, "_add", side_effect=Unavailable("its nodes are busy")):
             await fork.true_history(FILES[:1])
             await cluster.ask(api.SetTap("new", True))
             await fork.side_history()

@@ -325,7 +325,7 @@ def test_a_restore_does_not_adopt_a_manifest_that_never_committed(seed):
             await asyncio.sleep(5)
             missed = dict((disk := cluster.disks[cluster.members[0]]).blobs)
             assert sum(".manifest" in blob for blob in cluster.judge.copies.data) > 1
-            with patch.object(Runner, "_lead", side_effect=Unavailable("no lead answers")):
+            with patch.object(Runner, "lead", side_effect=Unavailable("no lead answers")):
                 await asyncio.sleep(30)  # The other holders delete that round's blobs.
                 await cluster.lose_the_catalog({})
                 disk.blobs |= missed
@@ -358,6 +358,6 @@ def test_lost_pages_are_reported():
         await cluster.blackout(None, 1)
         await asyncio.sleep(15)
         [usage] = (await cluster.ask(api.GetStatus())).usage
-        assert [name.partition(".")[2].partition("-")[0] for name in usage.lost] == ["pages"] * 3
+        assert [name.partition(".")[2].partition("-")[0] for name in usage.lost] == ["pages"] * 2
 
     simulate(scenario(), 0)

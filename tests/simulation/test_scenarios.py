@@ -160,7 +160,7 @@ def test_an_upload_goes_on_though_a_disk_loses_many_of_its_pieces(fault):
 
 def test_a_rebuild_counts_a_capture_whole_that_is_sent_again_in_other_pieces_between_two_of_its_tries():
     async def scenario():
-        file, lead, tries = file_of(0, start_s=0, packets=130, cells=5), Runner._lead, []
+        file, lead, tries = file_of(0, start_s=0, packets=130, cells=5), Runner.lead, []
         await (cluster := Cluster([file], "abcabc", Settings(), piece_bytes=1024)).start_all()
         await cluster.send(file)
 
@@ -172,7 +172,7 @@ def test_a_rebuild_counts_a_capture_whole_that_is_sent_again_in_other_pieces_bet
             await cluster.send(file, form=lzma.compress)
             raise Unavailable("no lead answers")
 
-        with patch.object(Runner, "_lead", fail_once):
+        with patch.object(Runner, "lead", fail_once):
             await asyncio.wait_for(cluster.publish(api.Rebuild, DAY), 60)
         assert (cluster.judge.day(DAY).publication.packets, cluster.judge.broken) == (130, [])
 

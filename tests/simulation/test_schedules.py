@@ -44,15 +44,19 @@ def test_whole_nodes_keep_the_promises(first):
     broken, summary = run("nodes", first, first + NODES)
     assert not broken
     met = {"publications", "snapshots", "deletions", "crash", "pause", "cut_off", "spoil_disk", "doubled"}
-    assert met | {"stripes acknowledged", "files of several stripes"} <= summary["tally"].keys()
+    assert met | {"stripes acknowledged", "files of several stripes", "tables"} <= summary["tally"].keys()
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("tier", "first"), [("sets", 0), ("sets", NODES), ("live", 0)])
+@pytest.mark.parametrize(
+    ("tier", "first"), [("sets", 0), ("sets", NODES), ("live", 0), ("bundles", 0), ("batches", 0)]
+)
 def test_any_history_of_a_set_of_captures_gives_its_matrix(tier, first):
     broken, summary = run(tier, first, first + NODES)
     assert not broken
     assert tier == "sets" or {"appends", "snapshots with compacted appends"} <= summary["tally"].keys()
+    assert tier != "bundles" or "appends without a lease" in summary["tally"]
+    assert tier != "batches" or {"snapshots with batches", "amended lists"} <= summary["tally"].keys()
     assert {"publications", "days deleted", "restores", "crashes in a restore"} <= summary["tally"].keys()
 
 

@@ -15,6 +15,7 @@ from hypersum.node import recounting, sending
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Lead, ReserveFrom
+from hypersum.store.payload import CHUNK_BYTES
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.whole_nodes import Cluster
@@ -175,6 +176,22 @@ def test_a_coordinator_that_stays_slow_leaves_its_work_to_a_standby_if_there_is_
     simulate(scenario(), 0)
 
 
+@pytest.mark.parametrize("resource", ["link", "disk"])
+@pytest.mark.parametrize(("times", "is_replaced"), [(5, False), (20, True)])
+def test_the_slower_a_coordinators_link_or_disk_the_sooner_it_hands_over(resource, times, is_replaced):
+    async def scenario():
+        cluster, _ = await started()
+        first = await cluster.coordinator()
+        set_probes(cluster, None, resource)
+        cluster.host(first).node.probes.times_s = {resource: times * 0.025}
+        with patch("hypersum.store.gaps.Gaps.patience_s", return_value=60):  # As its slow commits teach.
+            await asyncio.sleep(6)
+        leading = [m for m in cluster.members if m.control and cluster.host(m).node.election.coordinator]
+        assert len(leading) == 1 and (leading != [first]) == is_replaced
+
+    simulate(scenario(), 0)
+
+
 async def findings(cluster):
     return {one.kind: one.message for one in judge(await cluster.ask(api.GetStatus()), [], time.time())}
 
@@ -223,6 +240,26 @@ def test_only_a_rebuilds_copies_pass_over_a_node_that_lags_and_only_for_a_while(
         assert set(usual) - set(await cluster.on(host, holders("c"))) == ({usual[1]} if rebuilds else set())
         await asyncio.sleep(sending.FORGET_LAG_S)
         assert await cluster.on(host, holders("d")) == usual
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize(("size", "is_replaced"), [(1, True), (CHUNK_BYTES + 1, False)])
+def test_in_a_close_a_small_blob_does_without_a_node_that_lags(size, is_replaced):
+    async def scenario():
+        cluster, writer = await started()
+        host, put, tried = cluster.host(cluster.members[4]), writer.storage.copier._put, []
+
+        async def lagging_put(attempt, *rest):
+            tried.append(attempt.slot)
+            await asyncio.sleep(0.8 * (len(tried) == 2))
+            await put(attempt, *rest)
+
+        writer.storage.copier._put = lagging_put
+        writer.storage.precedence.hold_for("a round")
+        saved = await cluster.on(host, writer.storage.save(f"{DAY}/1-a.tile", bytes(size), durable=True))
+        assert (tried[1] not in saved.holders) == is_replaced
+        assert writer.follower.layout.is_safe([*map(writer.follower.layout.member, saved.holders)])
 
     simulate(scenario(), 0)
 

@@ -2,13 +2,18 @@
 
 import asyncio
 import random
+from contextvars import Context
 from unittest.mock import patch
 
+import pytest
+
+from hypersum.control.election import STALE_S
 from hypersum.protocol import api
 from hypersum.protocol.messages import Ping
 from hypersum.store.etcd import EtcdCatalog, Gateway
-from tests.placement.site import run
-from tests.simulation.loop import simulate
+from hypersum.store.index import DayIndex
+from tests.placement.site import capture, run
+from tests.simulation.loop import DAY, running_process, simulate
 from tests.simulation.network import MemoryCatalog
 from tests.support.simulation.links import coordinators, started
 
@@ -37,6 +42,39 @@ def test_terms_last_however_busy_each_coordinator_is_and_a_dead_one_is_still_rep
         assert await site.coordinator() is not dead
 
     caplog.set_level("INFO")
+    run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize("zones", ["abc", "abcabc"])
+def test_an_offer_that_holds_up_every_coordinator_is_given_the_time_in_the_end(tmp_path, zones):
+    async def slowly(self, *given, offer=DayIndex.offer, **named):
+        if not self.day(DAY).receipts:
+            (process := running_process()).paused = True
+            asyncio.get_running_loop().call_later(7, process.resume, context=Context())
+            await asyncio.sleep(0)
+        return await offer(self, *given, **named)
+
+    async def scenario(site):
+        await site.found(zones)
+        with patch.object(DayIndex, "offer", slowly):
+            await site.send(capture(DAY, 1))
+        assert (await site.ask(api.GetDay(DAY))).receipts == 1
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize("silent", [False, True])
+def test_a_standby_that_has_learnt_patience_takes_over_at_once_from_a_coordinator_that_is_gone(
+    tmp_path, silent
+):
+    async def scenario(site):
+        await site.found("abcabc")
+        await asyncio.sleep(10)
+        with patch("hypersum.store.gaps.Gaps.patience_s", return_value=60):
+            (await site.coordinator()).host.kill(silent=silent)
+            await asyncio.sleep(STALE_S)  # Of simulated time.
+            assert [m for m in site.running if m.control and m.host.node.election.coordinator]
+
     run(scenario, tmp_path)
 
 

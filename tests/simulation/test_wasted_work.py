@@ -10,6 +10,7 @@ from hypersum.control.coordinator import Coordinator
 from hypersum.control.nodes.heartbeat import Heartbeats
 from hypersum.control.restore.journal_holders import JournalHolders
 from hypersum.control.state.offer_gate import LATE_S, MANY_OFFERS
+from hypersum.control.uploads.offers import Offers
 from hypersum.errors import Refused, Unavailable
 from hypersum.node import steps
 from hypersum.node.follower import PROMPT_NODES
@@ -54,7 +55,7 @@ def test_a_recorded_file_is_not_sent_again_because_its_acknowledgement_was_misse
 
     with (
         in_backlog(),
-        patch.object(Coordinator, "_admit", autospec=True, side_effect=Coordinator._admit) as admit,
+        patch.object(Offers, "_admit", autospec=True, side_effect=Offers._admit) as admit,
     ):
         simulate(scenario(), 0)
 
@@ -82,7 +83,7 @@ def test_an_offer_is_not_made_again_because_the_journal_is_slow():
     with (
         in_backlog(),
         patch.object(JournalHolders, "save", slowly),
-        patch.object(Coordinator, "_admit", autospec=True, side_effect=Coordinator._admit) as admit,
+        patch.object(Offers, "_admit", autospec=True, side_effect=Offers._admit) as admit,
         patch.object(steps, "note") as note,
     ):
         simulate(with_one_file(), 0)
@@ -156,7 +157,7 @@ def test_no_upload_begins_while_many_offers_are_late_but_begun_ones_go_on():
         assert (await new).upload
 
     has_time = asyncio.Event()
-    with patch.object(Coordinator, "_admit", admit):
+    with patch.object(Offers, "_admit", admit):
         simulate(scenario(), 0)
 
 

@@ -68,8 +68,8 @@ class Cluster:
             await asyncio.sleep(0.5)
 
     async def ask_once(self, call, through=None):
-        host = self.host(through or random.choice(self.members))
-        if host.process.dead or host.process.paused:
+        host = self.network.hosts.get((through or random.choice(self.members)).address)
+        if not host or host.process.dead or host.process.paused:
             raise Unavailable("no answer")
         return await self.on(host, host.node.follower.ask(call, patience_s=2))
 

@@ -1,15 +1,17 @@
 """A site of one node whose days may expire at once, driven as an operator and its taps would."""
 
+import re
 import shutil
 from collections import Counter
+from datetime import UTC, datetime
 
 import pytest
 
-from hypersum.analysis.measured import wait_for as wait_for_bytes
 from hypersum.analysis.query.verify import verify
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.measured import wait_for as wait_for_bytes
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.archive.copying import all_sound, copy_days
 from hypersum.archive.reading import Archive, Undecided
 from hypersum.archive.taking_back import take_days_back
@@ -37,8 +39,8 @@ def undecided_lives(place, day):
 
 
 class Site:
-    def __init__(self, start_cluster):
-        self.cluster = start_cluster(1, keep_days=1e-9, audit_every_s=0.5)
+    def __init__(self, start_cluster, nodes=1, **settings):
+        self.cluster = start_cluster(nodes, keep_days=1e-9, audit_every_s=0.5, **settings)
         self.client, self.store = connect(self.cluster), self.cluster.client_file
 
     def call(self, call):
@@ -81,6 +83,25 @@ class Site:
         step(self.cluster.directory)
         self.cluster = local.up(self.cluster.directory)
         self.client = connect(self.cluster)
+
+    def send_whole(self, day):
+        """A day ages only as later ones are published and signed off."""
+        self.send(day, 0)
+        self.call(api.SignOff("tap0", day))
+
+    def send_today(self):
+        self.send_whole(today := datetime.now(UTC).date().isoformat())
+        return today
+
+    def set_policy(self, **settings):
+        def rewrite(folder):
+            text = re.sub(
+                r"(?m)^keep_(hours|archived)_days = .*\n", "", (folder / "cluster.toml").read_text()
+            )
+            lines = "".join(f"{name} = {value}\n" for name, value in settings.items())
+            (folder / "cluster.toml").write_text(text.replace("[settings]\n", f"[settings]\n{lines}"))
+
+        self.restart(rewrite)
 
     def image(self, path):
         """Return a function that puts the whole site back to this moment."""

@@ -15,20 +15,22 @@ OWN_RULES = {
 }
 
 
-def case(series, value, *alerts):
+def case(series, value, *alerts, minutes=15):
     inputs = {"hypersum_coordinator": 1, f"hypersum_{series}": value}
     check = {
         "expr": 'group by (alertname) (ALERTS{alertstate="firing"})',
-        "eval_time": "15m",
+        "eval_time": f"{minutes}m",
         "exp_samples": [{"labels": f'{{alertname="Hypersum{name}"}}', "value": 1} for name in alerts],
     }
-    series = [{"series": name, "values": f"{value}+0x15"} for name, value in inputs.items()]
+    series = [{"series": name, "values": f"{value}+0x{minutes}"} for name, value in inputs.items()]
     return {"interval": "1m", "input_series": series, "promql_expr_test": [check]}
 
 
 @needs("promtool")
 def test_each_finding_and_a_slow_close_raise_an_alert(tmp_path):
     tests = [case("close_seconds", 5), case("close_seconds", 90, "SlowClose")]
+    for home, alerts in ("", ()), ("/mnt/a", ["UnarchivedDay"]):
+        tests.append(case(f'unarchived_seconds{{home="{home}"}}', 1e5, *alerts, minutes=27 * 60))
     for kind in KINDS:
         tests.append(case(series := f'health{{kind="{kind}"}}', 0))
         alerts = {1: "UnsignedDay" if kind == "unsigned-day" else "Warning", 2: "Critical"}

@@ -6,11 +6,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from hypersum.analysis.measured import as_kind, lack_of
+from hypersum.analysis.reader.measured import lack_of, table_of
 from hypersum.archive.objects import FolderObjects
 from hypersum.archive.reading import Archive
 from hypersum.archive.taking_back import take_days_back
-from hypersum.capture.census import Kind
 from hypersum.deploy import local_processes
 from hypersum.errors import HypersumError
 from hypersum.periods import start_s
@@ -86,9 +85,7 @@ def test_a_version_that_was_archived_before_its_bytes_says_so(site, tmp_path):
     site.send(day := "2026-04-08", 1)
     site.archive(day, tmp_path)
     version = (archive := Archive(tmp_path)).version(entry := archive.newest(day)[0])
-    archive.put_entry(
-        replace(version, snapshot=replace(version.snapshot, measured=None)), entry.life, [entry]
-    )
+    archive.put_entry(replace(version, snapshot=replace(version.snapshot, table=None)), entry.life, [entry])
     assert "archived without them" in lack_of(Archive(tmp_path).manifest(day))
 
 
@@ -169,7 +166,7 @@ def test_a_day_that_came_back_and_gained_a_file_is_mended_if_it_loses_a_list_of_
 
 
 def blobs_of_bytes(site, day):
-    lists = map(site.client.part, as_kind(site.client, site.client.manifest(day), Kind.BYTES).tile_lists())
+    lists = map(site.client.part, table_of(site.client, site.client.manifest(day)).tile_lists())
     return {ref.blob for data in lists for tile in tiles_of(data) for ref in tile.refs}
 
 
@@ -203,7 +200,7 @@ def test_lost_bytes_are_mended_though_they_lack_a_late_file(site, tmp_path):
     site.client.upload("tap2", "late", Traffic(day, seed=2).pcap())
     site.client.publish(day)
     wait_for(lambda: is_mended(site, day, tmp_path), "the mending")
-    wait_for(lambda: site.client.manifest(day).is_measured, "the late file's bytes")
+    wait_for(lambda: site.client.manifest(day).is_whole, "the late file's bytes")
     assert bytes_in(site.store, day) > total
 
 
@@ -242,7 +239,7 @@ def lose_bytes_with_a_capture(site, day):
     """The leaves are left, so the cluster makes the packets' matrix again."""
     blobs = {*blobs_of_bytes(site, day), f"{site.client.receipts(day)[0].segment.upload}.piece-*"}
     site.restart(lambda folder: [path.unlink() for blob in blobs for path in folder.rglob(blob)])
-    wait_for(lambda: not site.client.manifest(day).is_measured, "the new version")
+    wait_for(lambda: not site.client.manifest(day).is_whole, "the new version")
 
 
 @pytest.mark.parametrize(("day", "is_late"), [("2026-04-19", False), ("2026-04-20", True)])

@@ -102,16 +102,16 @@ def test_a_day_that_comes_back_from_a_second_archives_earlier_entry_hides_nothin
     second = Archive(shutil.copytree(home, tmp_path / "second"))
     version = second.version(entry := second.newest(FIRST)[0])
     shutil.rmtree(tmp_path / "second" / "versions")
-    early = replace(version, snapshot=replace(version.snapshot, measured=None))
+    early = replace(version, snapshot=replace(version.snapshot, table=None))
     second.put_entry(early, entry.life, [], entry.written_ms - 1)
     site.expire(FIRST, home)
     site.take_back(FIRST, second.address)
     for _ in range(2):
         site.archive(FIRST, home)
         manifest = Archive(home).manifest(FIRST)
-        assert manifest.is_measured and not manifest.other_lives
+        assert manifest.is_whole and not manifest.other_lives
         site.take_back(FIRST, home)
-        assert site.client.manifest(FIRST).is_measured
+        assert site.client.manifest(FIRST).is_whole
 
 
 def test_one_url_on_two_servers_is_two_places(monkeypatch):

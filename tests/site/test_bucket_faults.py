@@ -5,13 +5,18 @@ import socket
 import socketserver
 import threading
 from contextlib import contextmanager, suppress
+from functools import partial
 
 import pytest
 
 from hypersum.archive import objects
 from hypersum.archive.objects import ArchiveFailure, BucketObjects
 from hypersum.archive.reading import Archive
-from tests.client.commands import cells_of
+from hypersum.client.cluster import Cluster
+from hypersum.client.net.threads import meanwhile
+from hypersum.errors import Unavailable
+from hypersum.server import archived
+from tests.client.commands import cells_of, wait_for
 from tests.site.archives import Site, is_sound
 from tests.site.programs import needs
 
@@ -136,3 +141,22 @@ def test_only_a_proxy_that_is_named_for_buckets_gets_their_requests(s3_port, s3_
             s3_settings.setenv("AWS_ENDPOINT_URL", f"http://{host}:{s3_port}")
             assert BucketObjects("s3://traffic/proxy").names("none") == []
     assert bool(seen) == (name == "AWS_PROXY_URL")
+
+
+def test_nodes_read_an_expired_day_through_faults_and_a_silent_bucket_stops_no_other(start_cluster, faults):
+    old, new, url, rng = "2026-09-06", "2026-09-07", "s3://traffic/through", random.Random(0)
+    site = Site(start_cluster)  # Its node has the bucket's keys.
+    cells, later = site.send(old, 1, 2), site.send(new, 3)
+    site.expire(old, url)
+    made, ended = [], []
+    faults.append(lambda _: made.append(rng.choice(["cut", "lose the reply", *[None] * 6])) or made[-1])
+    while len(set(made)) < 3:
+        assert cells_of(site.store, old) == cells
+    faults[:] = [lambda _: "go silent"]
+    with pytest.raises(Unavailable, match="can't read the archive"):
+        Cluster(site.store, patience_s=5).manifest(old)
+    for _ in range(archived.THREADS):  # Each leaves one of the node's threads waiting.
+        meanwhile(partial(Cluster(site.store, patience_s=1).manifest, old)).add_done_callback(ended.append)
+    wait_for(lambda: len(ended) == archived.THREADS, "the readers give up")
+    assert cells_of(site.store, new) == later and [one.day for one in site.client.days()] == [old, new]
+    assert site.send(new, 4)

@@ -6,6 +6,7 @@ the operator has deleted and replaced, and a new site gets the taps as they were
 """
 
 import copy
+import json
 import os
 import random
 import shutil
@@ -17,12 +18,15 @@ from unittest.mock import patch
 
 import pytest
 
+import hypersum
 from hypersum.archive.choosing import choose
+from hypersum.archive.expiring import entry_of_expired
 from hypersum.archive.objects import ArchiveFailure, FolderObjects
 from hypersum.archive.reading import Archive, Undecided
 from hypersum.archive.taps import take_taps_back
-from hypersum.errors import HypersumError, NotFound, Refused
+from hypersum.errors import Copy, HypersumError, NotFound, Refused
 from hypersum.protocol import api
+from tests.capture.counting import pairs
 from tests.client.commands import Traffic, cells_of, run
 from tests.ops.days import end
 from tests.site.archives import Site, is_sound, view
@@ -50,9 +54,11 @@ def cells(files):
 class Life:
     def __init__(self, site, folder, seed):
         self.site, self.folder, self.random, self.seeds = site, folder, random.Random(seed), count()
-        self.words = count()
+        self.words, self.asked = count(), None
         self.home, self.second = folder / "home", folder / "second"
         self.model, self.given, self.image = Model(), {}, None
+        self.retracted = frozenset()  # In any history of the site.
+        self.retracted_by = {}  # For each archive, those that were when it got its copy in `given`.
         self.went_back = self.has_deleted = False
         self.is_plain = True  # The site has neither gone back, nor undone a deletion with an old copy.
         # The number of the last word on one more tap, and whether that lists it. Also as each archive has it.
@@ -70,6 +76,7 @@ class Life:
             **{self.cut_a_run_short: present, self.take_back: 4 * can_return, self.image_or_roll_back: 1},
             **{self.kill_a_take_back: can_return, self.publish_late: present, self.lose_and_mend: present},
             **{self.correct: 2 * present, self.list_or_retire: 1, self.remove_old_ids: 0.5},
+            self.retract: 3 * present,
         }
 
     def send(self):
@@ -117,7 +124,7 @@ class Life:
         right = [life for life in lives if fits(cells_of(life, DAY), cells(self.model.files))]
         assert right
         assert self.went_back or any(self.tells_of_withdrawals(life) for life in right)
-        self.given[place] = right[0], cells_of(right[0], DAY)
+        self.given[place], self.retracted_by[place] = (right[0], cells_of(right[0], DAY)), self.retracted
         if outcome.undecided:
             assert not self.is_plain and all(life in outcome.undecided for life in lives)
             with pytest.raises(Undecided):
@@ -126,7 +133,7 @@ class Life:
                 choose(Archive(right[0]), DAY)
                 assert cells_of(place, DAY) == cells(self.model.files)
         else:
-            assert fits(cells_of(place, DAY), cells(self.model.files))
+            assert fits(cells_of(place, DAY), self.surely_right())
             assert len({*lives} - {*view(place, DAY).manifests[DAY].other_lives}) == 1
 
     def correct(self):
@@ -136,6 +143,30 @@ class Life:
         for seed in kept:
             self.site.send(DAY, seed, size=100 + seed)
         self.model.files = frozenset(kept)
+
+    def retract(self):
+        """A file was wrong, so it is taken out, perhaps after an archive has got it."""
+        self.site.send(DAY, seed := next(self.seeds), size=100 + seed)
+        self.model.files |= {seed}
+        if self.random.random() < 0.5:
+            self.archive(self.second)
+        wrong, store = self.random.choice(sorted(self.model.files)), hypersum.open(self.site.store)
+        if self.random.random() < 0.3:  # It then goes by the table.
+            self.site.drop_captures(DAY)
+        try:
+            store.retract(DAY, file=f"tap{wrong}/file")
+        except HypersumError as error:
+            assert f"tap{wrong}/file from an archive" in str(error)
+            store.retract(DAY, file=f"tap{wrong}/file", equal_too=True)
+        self.model.files, self.retracted = self.model.files - {wrong}, self.retracted | {wrong}
+        self.random.choice([self.kill, self.restore, self.sign_off])()
+        self.site.publish(DAY)
+        with pytest.raises(Copy):
+            self.site.send(DAY, wrong, size=100 + wrong)
+
+    def surely_right(self):
+        """A site that has gone back may have a file again, which an archive knows to be retracted."""
+        return cells(self.model.files - self.retracted if self.went_back else self.model.files)
 
     def list_or_retire(self):
         is_listed = "extra" in self.listed_taps(self.site)
@@ -196,6 +227,10 @@ class Life:
         try:
             self.site.take_back(DAY, place if self.model.expired else life)
         except HypersumError as error:
+            if "was retracted" in str(error):
+                assert self.retracted and not self.model.expired
+                assert self.went_back or self.retracted != self.retracted_by[place]
+                return
             is_old = place == self.second and "lacks" in str(error)
             assert self.model.expired and (is_old or (self.went_back and "several" in str(error)))
             return
@@ -203,9 +238,9 @@ class Life:
         if self.model.expired and not self.went_back:
             expected = cells(self.model.files)
         elif self.model.expired:
-            assert (expected := cells_of(self.site.store, DAY)) >= cells(self.model.files)
-        files = frozenset(int(receipt.tap[3:]) for receipt in self.site.client.receipts(DAY))
-        assert cells(files) == expected
+            assert (expected := cells_of(self.site.store, DAY)) >= self.surely_right()
+        files = frozenset(int(receipt.tap[3:]) for receipt in self.site.client.receipts(DAY) if receipt.tap)
+        assert cells(files) == expected and (self.went_back or not files & self.retracted)
         self.model.files, self.model.expired = files, False
         self.note_archived_withdrawals(place)
 
@@ -247,18 +282,64 @@ class Life:
                 self.extra_tap["cluster"],
             )
 
+    def grow_old(self):
+        """However the day has lived, thinning changes no link, and its removal fails no later run."""
+
+        def links():
+            return [pair for chunk in view(self.site.store, DAY).cells() for pair in pairs(chunk)]
+
+        if not self.model.files:
+            self.send()
+        if not self.model.expired:
+            self.expire()
+        if not self.model.expired or self.is_set_aside() or self.is_replaced():
+            return
+        before = links()
+        self.site.send_today()
+        self.site.set_policy(keep_hours_days=1)
+        assert self.site.archive(DAY, self.home, check=True).thinned or self.went_back
+        assert links() == before and is_sound(self.site.store, DAY)
+        assert not self.site.archive(DAY, self.home, check=True).thinned
+        self.site.set_policy(keep_archived_days=1)
+        assert [self.site.archive(DAY, self.home).removed for _ in "12"] == [True, False]
+        assert not [path for path in self.home.rglob("*") if path.is_file() and DAY in str(path)]
+
     def tells_of_withdrawals(self, store):
         return self.model.taps(False) <= set(view(store, DAY).manifests[DAY].unsigned_taps)
+
+    def expired_entry(self, verdict):
+        [held] = (one for one in self.site.call(api.ListVersions()) if one.day == DAY)
+        return verdict(archive := Archive(self.home), entry_of_expired(archive, held))
+
+    def is_set_aside(self):
+        return self.expired_entry(Archive.is_set_aside)
+
+    def is_replaced(self):
+        return self.expired_entry(Archive.is_replaced)
 
     def check(self):
         signed_off = set(self.site.signed_off(DAY))
         assert self.model.taps(True) <= signed_off and not self.model.taps(False) & signed_off
-        if self.model.expired or not self.model.files:
+        if not self.model.files:
             with pytest.raises(NotFound):
                 self.site.client.manifest(DAY)
-        else:
+        elif self.model.expired and self.is_set_aside():
+            assert self.went_back and self.has_deleted
+            with pytest.raises(NotFound, match="another life"):
+                self.site.client.manifest(DAY)
+        elif self.model.expired and self.is_replaced():
+            assert self.went_back
+            with pytest.raises(NotFound, match="a later life"):
+                self.site.client.manifest(DAY)
+        elif self.model.expired and self.went_back:  # Its life may have gone on in the home.
+            assert cells_of(self.site.store, DAY) >= self.surely_right()
+        else:  # An expired day is read from the home.
             assert cells_of(self.site.store, DAY) == cells(self.model.files)
             assert self.tells_of_withdrawals(self.site.store)
+            if (state := (self.model.files, self.model.expired)) != self.asked:
+                self.asked, question = state, {"question": "rates", "days": DAY}
+                rows = json.loads(self.site.client.ask(question))["answer"]
+                assert sum(row["packets"] for row in rows) == cells(self.model.files).total()
 
 
 @pytest.mark.slow
@@ -275,3 +356,4 @@ def test_a_day_stays_the_same_day_through_any_order_of_its_life(start_cluster, t
     take_taps_back((new := Site(start_cluster)).client, Archive(life.home))
     extra = ["extra"] * life.extra_tap[life.home][1]
     assert life.listed_taps(new) == {*TAPS, "silent", *extra}
+    life.grow_old()

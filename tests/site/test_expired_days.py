@@ -493,3 +493,13 @@ def test_a_taken_back_day_keeps_its_sign_offs_in_the_archive_while_a_late_file_w
         site.archive(day, tmp_path)
     assert manifest(tmp_path, day).signed_off == manifest(site.store, day).signed_off
     assert manifest(tmp_path, day).signed_off == (() if has_withdrawn else ("tap1",))
+
+
+def test_status_says_that_a_day_has_expired(site, day, tmp_path):
+    def status(*words):
+        return run("status", day, "--windows", *words, "--store", site.store).out
+
+    assert "not published" in status() and "expired" not in status("--json")
+    site.send(day, 1)
+    site.expire(day, tmp_path / "archive")
+    assert "version 1 has expired into an archive" in status() and '"expired":true' in status("--json")

@@ -16,6 +16,7 @@ from hypersum.archive.objects import ArchiveFailure
 from hypersum.archive.reading import Archive, Undecided
 from hypersum.errors import HypersumError, NotFound
 from hypersum.plan import records
+from hypersum.plan.manifest import FORMAT_VERSION
 from hypersum.protocol import api
 from tests.client.commands import Traffic, cells_of, run, wait_for
 from tests.site.archives import Site, view
@@ -56,6 +57,17 @@ def is_refused(place, day):
     with pytest.raises(Undecided):
         cells_of(place, day)
     return [(one.version, one.packets) for one in Archive(place).days() if one.day == day] == [(0, None)]
+
+
+def test_a_day_that_has_just_been_mended_is_deleted_as_a_whole_one(site, day, tmp_path):
+    site.send(day, 1, 2)
+    site.archive(day, tmp_path)
+    site.drop_captures(day)
+    lose(site, day, sorted(tile_blobs(site, day))[:1])
+    site.take_back(day, tmp_path)
+    site.call(api.Delete(day))
+    right = site.send(day, 1)
+    assert site.archive(day, tmp_path).set_aside and cells_of(tmp_path, day) == right
 
 
 def test_a_deleted_day_gives_way_to_its_replacement_for_readers_and_new_sites(site, new, day, tmp_path):
@@ -260,17 +272,18 @@ def manifest_format_for_earlier_releases(place, day):
     return records.unpack(archive.part(archive.version(largest).snapshot.manifest), records.Versioned).format
 
 
-def test_earlier_releases_are_refused_just_the_days_that_have_verdicts(site, day, tmp_path):
+def test_earlier_releases_meet_a_fence_on_just_the_days_that_have_verdicts(site, day, tmp_path):
+    """Without one they get the day's own manifest, which they read if it is of their time."""
     site.send(other := "2026-09-01", 1)
     site.archive(other, tmp_path)
     correct(site, day, tmp_path)
-    assert manifest_format_for_earlier_releases(tmp_path, day) == 3
+    assert manifest_format_for_earlier_releases(tmp_path, day) == FORMAT_VERSION
     site.archive(day, tmp_path)
     life = first_life(tmp_path, day)
     for address in tmp_path, life.rpartition("-")[0]:
-        assert manifest_format_for_earlier_releases(address, day) > 3
-    assert manifest_format_for_earlier_releases(life, day) == 3
-    assert manifest_format_for_earlier_releases(tmp_path, other) == 3
+        assert manifest_format_for_earlier_releases(address, day) > FORMAT_VERSION
+    assert manifest_format_for_earlier_releases(life, day) == FORMAT_VERSION
+    assert manifest_format_for_earlier_releases(tmp_path, other) == FORMAT_VERSION
 
 
 @pytest.mark.parametrize("way", ["at once", "by way of another life", "into a new site"])

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from hypersum.client.cluster import Cluster
 from hypersum.client.upload import driver, machine, parity_choice, resuming, turns
+from hypersum.client.upload.driver import Upload
 from hypersum.client.upload.machine import Spreading
 from hypersum.client.upload.parity_choice import Delegation
 from hypersum.errors import Busy, Corrupt, HypersumError, NotFound, Refused, Unavailable
@@ -137,6 +138,18 @@ def test_an_upload_holds_up_the_sign_off_of_its_own_day_only(client, ends_well):
     assert len(client.receipts(day)) == ends_well
 
 
+def test_a_sign_off_waits_for_no_lease_that_its_own_sender_has_left(client, monkeypatch):
+    def chunks():
+        yield capture("2020-03-02")[0][:-1]
+        raise ZeroDivisionError
+
+    monkeypatch.setattr(Upload, "_drop", lambda *_: None)  # As if that call were lost.
+    with pytest.raises(ZeroDivisionError):
+        client.upload("leaving", "name", chunks)
+    client.sign_off(api.SignOff("leaving", "2020-03-02"), timeout_s=0)  # It would raise Busy.
+    assert client.call(api.GetDay("2020-03-02")).signed_off == ("leaving",)
+
+
 def test_small_files_take_one_request_each_until_their_node_fails(start_cluster, day, monkeypatch, stalled_s):
     cluster, traffic, requests, run = start_cluster(6), Traffic(day, 120), [], driver.Exchange.run
     monkeypatch.setattr(driver, "USUAL_S", 1000)
@@ -149,7 +162,7 @@ def test_small_files_take_one_request_each_until_their_node_fails(start_cluster,
             client.upload("tap", "damaged", traffic.corrupt())
         assert len(requests) == 2 or stalled_s()
         monkeypatch.setattr(driver.random, "choice", min)
-        address = min(client._usual["tap"][0]).partition("@")[2]
+        address = min(one.endpoint for one in client._usual["tap"].targets).partition("@")[2]
         os.kill(next(node.pid for node in cluster.nodes if node.address == address), signal.SIGKILL)
         assert client.upload("tap", "third", forms.pcap(traffic.packets[80:])).new_packets == 40
         assert published(cluster, client, day) == traffic.cells()
@@ -338,6 +351,7 @@ def test_a_node_writes_parity_before_any_of_the_pieces_has_ended(
         cluster = nine if cores == 1 else start_cluster(9)
     monkeypatch.setattr(cutting, "PIECE_BYTES", 2**22)
     monkeypatch.setattr(Delegation, "is_worthwhile", lambda _, run, *__: run.may_delegate)
+    monkeypatch.setattr(Delegation, "may_race", lambda *_: False)
     monkeypatch.setattr(turns, "PATIENCE_S", 0)
     data, own, honest = capture(day, 300_000)[0], set(), driver.shard_chunks
     all_six_grow = threading.Event()
@@ -363,6 +377,17 @@ def test_a_node_writes_parity_before_any_of_the_pieces_has_ended(
         (stripe,) = receipt.stored.stripes
         assert own == {0, 1, 2, 3}
         with hidden(files(cluster, stripe.shard(1)) + files(cluster, stripe.shard(3))):
+            assert client.capture(receipt).read() == data
+
+
+def test_parity_is_sound_whether_the_sender_or_the_node_wins_the_race(nine, day, tmp_path, monkeypatch):
+    monkeypatch.setattr(Delegation, "is_worthwhile", lambda _, run, *__: run.may_delegate)
+    monkeypatch.setattr(Delegation, "may_race", lambda *_: True)
+    with Cluster(nine.client_file) as client:
+        client.upload("tap", "name", saved(tmp_path, data := capture(day, 100_000)[0]))
+        (receipt,) = client.receipts(day)
+        pieces = (stripe.shard(index) for stripe in receipt.stored.stripes for index in (1, 3))
+        with hidden([path for piece in pieces for path in files(nine, piece)]):
             assert client.capture(receipt).read() == data
 
 

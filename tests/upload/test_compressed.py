@@ -25,13 +25,16 @@ def small_frames(monkeypatch, small_pieces):
         monkeypatch.setattr(compressed, name, getattr(compressed, name) // 256)
 
 
-def test_a_large_file_is_compressed_about_once_in_bounded_memory(nine, client, day, tmp_path, monkeypatch):
-    (plain, cells), made, usual = capture(day), [], zstandard.ZstdCompressor
-    monkeypatch.setattr(zstandard, "ZstdCompressor", lambda *a, **k: made.append(1) or usual(*a, **k))
+def test_a_large_file_is_compressed_as_it_is_sent_in_bounded_memory(nine, client, day, tmp_path, monkeypatch):
+    """A late node has frames made again, so `test_spreading.py` counts them, on virtual time."""
+    (plain, cells), senders, jobs = capture(day), set(), Spreading.jobs
+    monkeypatch.setattr(Spreading, "jobs", lambda self, now_s: senders.add(self) or jobs(self, now_s))
     with saved(tmp_path, plain).open("rb") as file:
-        assert client.upload("tap", "name", source := Compressed(file)).new_packets == PACKETS
-    assert sum(map(len, source._held.values())) <= compressed.HELD_BYTES < source.size
-    assert len(made) < 1.2 * len(plain) / compressed.FRAME_BYTES
+        source = Compressed(file)
+        assert client.upload("tap", "name", source).new_packets == PACKETS
+    with source._holding:  # A job that has lost a race may still be reading.
+        assert sum(map(len, source._held.values())) <= compressed.HELD_BYTES < source.size
+    assert [sender.reads_ahead for sender in senders] == [False]
     assert published(nine, client, day) == cells
 
 

@@ -7,8 +7,11 @@ import pytest
 from hypersum.control.state import leases
 from hypersum.control.state.leases import Leases
 from hypersum.plan import records
-from hypersum.protocol.api import Upload
+from hypersum.protocol.api import SignOff, Upload
+from hypersum.protocol.senders import Marks
 from hypersum.protocol.uploads import LEASE_S, RESUMABLE_LEASE_S, OpenUpload
+
+SIGN_OFF = SignOff("tap", "2027-01-04")
 
 
 class Catalog(dict):
@@ -62,12 +65,56 @@ def test_a_repeated_call_or_a_late_renewal_leaves_no_lease_behind(clock):
 
 
 def test_an_upload_is_under_way_while_its_sender_asks_or_a_node_works_on_it(clock):
-    upload = opened(held := Leases(Catalog(), {}), day="2027-01-04")
+    reported = []
+    upload = opened(held := Leases(Catalog(), {}, lambda: reported), day="2027-01-04")
     asked = [("tap", "2027-01-04"), ("tap", "2027-01-05"), ("tap", "2027-01-03"), ("other", "2027-01-04")]
-    assert [held.is_under_way(tap, day, []) for tap, day in asked] == [True, True, False, False]
+    assert [held.holds_up(SignOff(tap, day)) for tap, day in asked] == [True, True, False, False]
     clock.now_s += leases.UNDER_WAY_S + 1
-    assert not held.is_under_way("tap", "2027-01-04", [Upload("another", "tap")])
-    assert held.is_under_way("tap", "2027-01-04", [Upload(upload, "tap")])
+    reported.append(Upload("another", "tap"))
+    assert not held.holds_up(SIGN_OFF)
+    reported.append(Upload(upload, "tap"))
+    assert held.holds_up(SIGN_OFF)
+
+
+@pytest.mark.parametrize("life", [None, "renewed", "reported"])
+def test_a_new_coordinator_takes_no_abandoned_upload_to_be_under_way(clock, life):
+    reported = []
+    upload = opened(held := Leases(catalog := Catalog(), {}, lambda: reported))
+    clock.now_s += leases.UNDER_WAY_S
+    held.save()
+    if life == "renewed":
+        held.renew(upload, OpenUpload("tap", ()))
+    reported += [Upload(upload, "tap")] * (life == "reported")
+    held.save()
+    successor = Leases(catalog, catalog)
+    assert successor.holds_up(SIGN_OFF) == successor.has_large_file == bool(life)
+    assert successor.open_ids() == [upload]  # Its blobs are still spared.
+    successor.end(upload)
+    successor.save()
+    assert catalog == {}
+
+
+@pytest.mark.parametrize("takes_over", [False, True])
+def test_a_sign_off_ends_only_the_leases_that_its_own_sender_has_finished_with(clock, takes_over):
+    held, own, other = Leases(catalog := Catalog(), {}), Marks(), Marks()
+    with own.upload("tap") as first, own.upload("tap") as twin, other.upload("tap") as foreign:
+        kept = [opened(held, mark.encode(), sender=mark) for mark in (first, twin, foreign)][2:]
+    kept.append(opened(held, b"without a mark"))
+    with own.upload("another tap"), own.upload("tap") as running:
+        kept.append(opened(held, b"running", sender=running))
+        call = SignOff("tap", "2027-01-04", sender=own.sign_off("tap"))
+    with own.upload("tap") as later:
+        kept.append(opened(held, b"later", sender=later))
+    held = Leases(catalog, catalog) if takes_over else held
+    assert held.holds_up(call) and held.open_ids() == kept
+    held.end(kept[0]), held.end(kept[1])
+    assert not held.holds_up(SignOff("tap", "2027-01-04", sender=own.sign_off("tap")))
+    assert held.open_ids() == []
+
+
+def test_the_lease_of_an_earlier_release_is_read(clock):
+    catalog = Catalog({f"{leases.LEASES}1-a/": records.encode(("tap", LEASE_S))})
+    assert Leases(catalog, catalog).holds_up(SIGN_OFF)
 
 
 def test_a_small_file_is_in_the_catalog_only_if_it_outlasts_a_heartbeat(clock):
@@ -105,9 +152,9 @@ def test_a_new_coordinator_takes_an_upload_to_be_under_way_until_its_sender_coul
     opened(Leases(catalog := Catalog(), {}))
     successor = Leases(catalog, catalog)
     clock.now_s += 5
-    assert successor.is_under_way("tap", "2027-01-04", [])
+    assert successor.holds_up(SIGN_OFF)
     clock.now_s += 10
-    assert not successor.is_under_way("tap", "2027-01-04", [])
+    assert not successor.holds_up(SIGN_OFF)
 
 
 def test_a_close_of_many_taps_is_no_backlog(clock):

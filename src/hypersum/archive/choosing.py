@@ -45,3 +45,17 @@ def choose(archive: Archive, day: str) -> Entry:
     archive.put_verdict(chosen, Word.CHOSEN)
     archive.sync(day)
     return chosen
+
+
+def withdraw(archive: Archive, day: str) -> list[Entry]:
+    """Have readers refused a day, until it has a later version or a life is chosen. Return its lives."""
+    if archive.life:
+        raise HypersumError(f"a day is withdrawn with all its lives: leave out #{archive.life}")
+    if not (newest := list({entry.life: entry for entry in archive.all_entries().get(day, ())}.values())):
+        raise NotFound(f"{archive.address} has no version of {day}")
+    standing = archive.standing(newest)
+    # Those that stand go last, so that a run which is cut short uncovers no other.
+    for entry in sorted(newest, key=standing.__contains__):
+        archive.put_verdict(entry, Word.WITHDRAWN)
+    archive.sync(day)
+    return newest

@@ -4,14 +4,17 @@ from collections.abc import Iterable, Iterator
 from concurrent.futures import Executor
 from contextlib import suppress
 from functools import partial
+from threading import Lock
 
 import msgspec
 from msgspec.structs import replace
 
+from hypersum.archive import aging
 from hypersum.archive.choosing import set_aside_replaced
+from hypersum.archive.columns import fitting_columns
+from hypersum.archive.deleting import confirmed
 from hypersum.archive.entries import Entry, cluster_of, entry_of
 from hypersum.archive.expiring import Expiry, alike_by_name, entry_of_expired
-from hypersum.archive.measures import fitting_measures
 from hypersum.archive.objects import is_url
 from hypersum.archive.origins import with_latest_origin
 from hypersum.archive.reading import (
@@ -35,9 +38,11 @@ from hypersum.client.cluster import Cluster
 from hypersum.client.status import held_days
 from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.plan import records
+from hypersum.plan.columns import Columns
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from hypersum.store.folder import CATALOG_FILE
+from hypersum.store.payload import TRAILER_BYTES
 
 
 def all_sound(outcomes: Iterable[Outcome]) -> list[Outcome]:
@@ -81,13 +86,22 @@ def copy_days(
         if now.day in held and held[now.day].version:
             held[now.day] = now if now.version else api.HeldDay(now.day)
 
+    thinning = Lock()  # One day takes all the memory that a run should.
+
     def work(outcome: Outcome, pool: Executor) -> None:
         day, own = held.get(outcome.day) or api.HeldDay(outcome.day), entries.get(outcome.day, [])
         entry, checks = None, check and day.day in asked
         # First, so that no reader gets what was deleted, even if this run ends here.
         outcome.set_aside = set_aside_replaced(archive, day, own)
         outcome.aged_out = expiry.has_aged_out(day)
+        if day.aging == "remove" and expiry.may_age and (gone := entry_of(day)):
+            aging.remove(archive, day.day, cluster_of(gone.life), pool)
+            expiry.note_aged(day)
+            outcome.version, outcome.removed = day.last_version, True
         if outcome.aged_out:
+            for other in archive.standing(own) if checks and not expiry.may_be_partly_gone(day) else ():
+                outcome.version = outcome.version or other.version
+                outcome.checked_bytes += archive.read_back(other, pool.map)
             return
         if day.version:
             outcome.version = day.version.snapshot.version
@@ -99,6 +113,10 @@ def copy_days(
                     f"the cluster has a version of {day.day} that {archive.address} has set aside: "
                     "`delete` the day and take it back, or `--choose` its life"
                 )
+            elif day.version.snapshot.is_whole and not day.is_archived:
+                for_taps = expiry.free_taps(day.version)
+                if goes and for_taps:
+                    goes, outcome.stays = False, for_taps
             if goes:
                 outcome.stays = expiry.let_go(day.version, entry)
                 outcome.expired = not outcome.stays
@@ -107,12 +125,17 @@ def copy_days(
             if entry := entry_of_expired(archive, day):
                 entry = _amend(archive, entry, day, outcome)
                 outcome.checked_bytes = archive.read_back(entry, pool.map) if checks else 0
+                if day.aging == "thin" and expiry.may_age:
+                    with thinning:
+                        outcome.thinned = aging.thin(archive, day, entry, pool)
+                    expiry.note_aged(day)
+                    return
             elif day.day in expiry.lost or (own and not alike_by_name(archive, day)) or first == last:
                 raise NotFound(_lack_text(archive, day, is_lost=day.day in expiry.lost))
             outcome.elsewhere = not entry
         standing = archive.standing([*own, entry] if entry else own)
         try:
-            if standing or own:
+            if standing or (own and not archive.is_withdrawn(day.day)):
                 archive.for_readers(standing or archive.newest(day.day))
         except Undecided as error:
             outcome.undecided = str(error)
@@ -123,11 +146,18 @@ def copy_days(
 
     due = {day for day, one in held.items() if one.may_expire and day in entries}
     expired = {day for day, one in held.items() if one.off_site and day in entries}.union(expiry.lost)
+    expired |= {day for day, one in held.items() if one.aging == "remove"}
     outcomes = for_each_day(sorted(asked | due | expired), work)
     return (
         one
         for one in outcomes
-        if one.day in asked or one.day in due or one.copied_bytes or one.error or one.set_aside
+        if one.day in asked
+        or one.day in due
+        or one.copied_bytes
+        or one.error
+        or one.set_aside
+        or one.thinned
+        or one.removed
     )
 
 
@@ -187,22 +217,23 @@ def _as_taken(
     if not (day.version and origin and (found := [one for one in entries if one.digest == origin.digest])):
         return None
     own, old = day.version.snapshot, archive.version(found[-1]).snapshot
-    if own.measured and not old.measured:  # Another entry has given it those since.
+    columns, archived = Columns.of(own), Columns.of(old)
+    if columns and (not archived or columns.form != archived.form):  # Another entry has given it those since.
         return None
     last = [entry for entry in entries if entry.life == day.version.life][-1:]
     if any(e.version > own.version or archive.version(e).snapshot.manifest != old.manifest for e in last):
         return None
-    snapshot = replace(own, manifest=old.manifest, measured=old.measured)
+    snapshot = archived.given_to(replace(own, manifest=old.manifest))
     return found[-1], replace(day.version, snapshot=snapshot, signed_off=_signers(cluster, day.version))
 
 
-def _with_archived_bytes(
+def _with_archived_columns(
     cluster: Cluster, archive: Archive, version: api.Version, entries: list[Entry]
 ) -> api.Version:
-    """Return a version with the bytes and services that the cluster has lost, if an entry has them."""
+    """Return a version with the table that the cluster has lost, if an entry has it."""
     own = version.snapshot
-    found = fitting_measures(archive, entries, receipts_of(own, cluster.part), least_cutoff=own.cutoff)
-    return replace(version, snapshot=replace(own, measured=own.measured or next(found, None)))
+    found = fitting_columns(archive, entries, receipts_of(own, cluster.part), least_cutoff=own.cutoff)
+    return replace(version, snapshot=(Columns.of(own) or next(found, Columns())).given_to(own))
 
 
 def _copy(
@@ -219,7 +250,7 @@ def _copy(
 
     def put_entry(version: api.Version, life: str) -> Entry:
         outcome.copied_bytes += len(msgspec.json.encode(version))
-        return archive.put_entry(version, life, entries, day.at_ms)
+        return confirmed(archive, archive.put_entry(version, life, entries, day.at_ms), pool)
 
     day = with_latest_origin(cluster, archive, day, entries)
     day = replace(day, version=with_archived_caveats(archive, day, entries))
@@ -233,7 +264,7 @@ def _copy(
             return last[0] if is_there else put_entry(version, version.life)
     new = _entry_for(cluster, archive, day.version, entries)
     last = [entry for entry in entries if entry.life == new.life][-1:]
-    whole = _with_archived_bytes(cluster, archive, day.version, last)
+    whole = _with_archived_columns(cluster, archive, day.version, last)
     with suppress(Corrupt, NotFound):
         if last and last[0].digest == Entry.of(whole).digest:
             outcome.checked_bytes = archive.read_back(last[0], pool.map) if check else 0
@@ -247,10 +278,10 @@ def _copy(
         """Return the bytes copied, and the bytes checked."""
         if ref.blob in present:
             with suppress(Corrupt, NotFound):
-                return 0, len(archive.blob(ref.blob))
+                return 0, archive.size(ref.blob)
         data = cluster.whole_blob(ref, partial(checked_blob, ref.blob))
         archive.put_blob(ref.blob, data, mends=ref.blob in present)
-        if archive.blob(ref.blob) != data:
+        if archive.checksum(ref.blob) != data[-TRAILER_BYTES:]:
             raise Corrupt(f"{archive.address} has other bytes under the name {ref.blob}")
         return len(data), 0
 
@@ -261,7 +292,7 @@ def _copy(
     if check and whole != day.version:
         try:
             rest = {ref.blob for ref in refs_of(whole.snapshot, archive.part, pool.map)} - refs.keys()
-            outcome.checked_bytes += sum(pool.map(lambda blob: len(archive.blob(blob)), rest))
+            outcome.checked_bytes += sum(pool.map(archive.size, rest))
         except (Corrupt, NotFound) as error:
             put_entry(day.version, new.life)
             raise Corrupt(

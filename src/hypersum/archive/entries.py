@@ -38,7 +38,7 @@ class Entry(NamedTuple):
         )
 
     def has_matrix_of(self, other: "Entry") -> bool:
-        """Whether they differ at most in their caveats, and in having bytes and services."""
+        """Whether they differ at most in their caveats, and in their tables."""
         return (self.life, self.version, self.packets) == (other.life, other.version, other.packets)
 
     def covers(self, other: "Entry") -> bool:
@@ -86,6 +86,7 @@ class Word(StrEnum):
 
     DELETED = "deleted"  # It was deleted in the cluster, and replaced.
     PASSED = "passed"  # Another life was chosen.
+    WITHDRAWN = "withdrawn"  # It is wrong, and nothing has taken its place.
     CHOSEN = "chosen"
 
 

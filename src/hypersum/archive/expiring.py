@@ -88,8 +88,25 @@ class Expiry:
         self.lost = [day for day in lacking if self._home and day not in self._home.elsewhere]
 
     def has_aged_out(self, day: api.HeldDay) -> bool:
-        """Whether a day has expired, and the archive's own rule may have begun to remove it."""
+        """Whether a day has expired, and a run or the archive's own rule may have begun to remove it."""
+        return self._is_past_rule(day) or day.is_removed or day.aging == "remove"
+
+    def _is_past_rule(self, day: api.HeldDay) -> bool:
         return bool(day.off_site) and 0 < self._age_rule_s < day.at_ms / 1000 - start_s(day.day)
+
+    def may_be_partly_gone(self, day: api.HeldDay) -> bool:
+        """Whether this archive may have begun to remove it. The cluster's settings touch only the home."""
+        return self._is_past_rule(day) or bool(self._home and day.aging == "remove")
+
+    @property
+    def may_age(self) -> bool:
+        """Whether this run may thin and remove expired days."""
+        return bool(self._home) and self._is_admin
+
+    def note_aged(self, day: api.HeldDay) -> None:
+        assert self._home
+        self._require_present(self._home)  # Its disk may have gone during this run.
+        self._cluster.call(api.NoteAged(day.day, day.off_site, day.aging), busy_s=120)
 
     @cached_property
     def _is_admin(self) -> bool:
@@ -123,6 +140,15 @@ class Expiry:
     def _is_stray(self, snapshot: Snapshot) -> bool:
         receipts = (one for one in receipts_of(snapshot, self._cluster.part) if one.hours)
         return sum(1 if one.is_stray else -1 for one in receipts) > 0
+
+    def free_taps(self, version: api.Version) -> str:
+        """If this is the home, let taps remove a copied version's files. Return why it stays for them."""
+        if not self._home:
+            return ""
+        self._archive.sync(version.day)
+        self._require_present(self._home)  # Its disk may have gone during this run.
+        call = api.NoteArchived(version.day, version.snapshot.manifest.digest, self._home.id)
+        return self._cluster.call(call, busy_s=120)
 
     def let_go(self, version: api.Version, entry: Entry) -> str:
         """Let a day expire into an entry that has just been read back, or return why it stays."""

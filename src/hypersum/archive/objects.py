@@ -1,4 +1,4 @@
-"""Named bytes in a folder or an S3 bucket. Each appears whole or not at all, and none is ever replaced."""
+"""Named bytes in a folder or an S3 bucket. Each appears whole or not at all, and none is replaced."""
 
 import os
 import re
@@ -8,11 +8,13 @@ from contextlib import contextmanager, suppress
 from datetime import timedelta
 from functools import cache
 from pathlib import Path
+from typing import Any
 
 from hypersum import paths
 from hypersum.archive.servers import Server
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.store import durable
+from hypersum.store.direct import ALIGNMENT, aligned, bypassing_cache
 
 # A `Path` has dropped the second slash.
 _URL = re.compile(r"([A-Za-z][A-Za-z0-9+]*):/+([^/]*)/?(.*)")
@@ -38,6 +40,19 @@ def place_of(address: str) -> str:
     address = "{}://{}/{}".format(*url.groups()).rstrip("/")
     with suppress(HypersumError):
         return Server.of(os.environ).place(address)
+    return address
+
+
+def require_place(place: str) -> str:
+    """Return the address of a place. Raise NotFound if this machine has been given no way to it."""
+    try:
+        address = place.partition(" ")[0] if is_url(place) else place
+        found = BucketObjects(address).place if is_url(place) else paths.is_dir(Path(place)) and place
+    except (ArchiveFailure, OSError) as error:
+        raise NotFound(str(error)) from None
+    if found != place:
+        other = f"its AWS_ variables lead to {found}" if found else "it has no such folder"
+        raise NotFound(f"the archive is {place}, and {other}")
     return address
 
 
@@ -76,12 +91,25 @@ class FolderObjects:
             file.seek(offset)
             return file.read(size)
 
+    def view(self, key: str) -> Any:
+        """Read a whole object past the page cache."""
+        with self._at(key, Unavailable) as path, path.open("rb", buffering=0) as file:
+            room, at = aligned(size := os.fstat(file.fileno()).st_size), 0
+            with bypassing_cache(file.fileno()):
+                while at < size and (count := file.readinto(room[at:])):
+                    at += count
+            return room[:at]
+
     def create(self, key: str, data: bytes) -> None:
         with self._at(key) as path:
             if not paths.exists(path):  # Two runs that pass this together have the same bytes to write.
                 durable.make_folder(path.parent)
                 with durable.writing(path) as file:
-                    file.write(data)
+                    # A view is of aligned memory, so its whole blocks need not pass through the page cache.
+                    direct = len(data) // ALIGNMENT * ALIGNMENT if isinstance(data, memoryview) else 0
+                    with bypassing_cache(file.fileno()):
+                        direct = os.write(file.fileno(), data[:direct])
+                    file.write(data[direct:])
                 with path.open("rb") as file:  # So that it is read back from the disk.
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
@@ -90,6 +118,10 @@ class FolderObjects:
         with self._at(key) as path:
             if not paths.exists(path):
                 path.touch()
+
+    def delete(self, key: str) -> None:
+        with self._at(key) as path:
+            path.unlink(missing_ok=True)
 
     def sync(self, folders: Iterable[str]) -> None:
         """Make their names durable, which a run that was killed may not have done."""
@@ -165,6 +197,10 @@ class BucketObjects:
                 return bytes(self._store.get(key).bytes())
             return bytes(self._store.get_range(key, start=offset, length=size)) if size else b""
 
+    def view(self, key: str) -> Any:
+        with self._failures(key):
+            return memoryview(self._store.get(key).bytes())
+
     def create(self, key: str, data: bytes) -> None:
         from obstore.exceptions import AlreadyExistsError
 
@@ -192,6 +228,10 @@ class BucketObjects:
 
     def add_beside(self, key: str) -> None:
         self.create(key, b"")
+
+    def delete(self, key: str) -> None:
+        with suppress(NotFound), self._failures(key):
+            self._store.delete(key)
 
     def sync(self, folders: Iterable[str]) -> None:
         """A bucket shows an object only once that is durable."""

@@ -36,7 +36,9 @@ def _places(manifest: Manifest) -> dict[Part, tuple[object, ...]]:
     """Return what each of its records has in common with its copies, and with no other."""
     ends = accumulate(run.count for run in manifest.lists)
     found: list[tuple[Part | None, object]] = [
-        (run.part, (end, run.count)) for run, end in zip(manifest.lists, ends, strict=True)
+        (part, (end, run.count, at))
+        for run, end in zip(manifest.lists, ends, strict=True)
+        for at, part in enumerate(run.parts)
     ]
     for number, period in manifest.periods.items():
         found.append((period.summary_part, number))
@@ -96,7 +98,7 @@ class Originals:
             with suppress(Corrupt, NotFound):
                 return self._archive.blob(blob)
         with self._last_resort():
-            return self._cluster.whole_blob(ref, partial(checked_blob, ref.blob))
+            return bytes(self._cluster.whole_blob(ref, partial(checked_blob, ref.blob)))
 
     @contextmanager
     def _last_resort(self) -> Iterator[None]:

@@ -8,8 +8,8 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from hypersum.archive.columns import begin_with
 from hypersum.archive.entries import Entry, cluster_of, trunk_of
-from hypersum.archive.measures import begin_with
 from hypersum.archive.reading import Archive, goes_on_from, receipts_of
 from hypersum.client.cluster import Cluster
 from hypersum.errors import Corrupt, NotFound

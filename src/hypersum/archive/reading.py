@@ -10,6 +10,8 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from functools import partial
+from itertools import permutations
 from pathlib import Path
 from typing import Any, BinaryIO, TypeVar
 
@@ -18,18 +20,23 @@ from msgspec.structs import asdict, replace
 
 from hypersum import paths
 from hypersum.archive import fences
-from hypersum.archive.entries import Entry, Verdict, Word, cluster_of, may_replace
+from hypersum.archive.entries import Entry, Verdict, Word, cluster_of, may_replace, trunk_of
 from hypersum.archive.objects import BucketObjects, FolderObjects, is_url
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
+from hypersum.forks import Lock
 from hypersum.matrix.tile import slice_tile
 from hypersum.plan import pages, records
 from hypersum.plan.day import Snapshot
 from hypersum.plan.deleted_files import file_key
+from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import DayInfo, Manifest, Measured, Part
-from hypersum.plan.receipt import VOID, Receipt
+from hypersum.plan.receipt import Receipt
+from hypersum.plan.retracted import Retracted
+from hypersum.plan.retraction import counts, without
 from hypersum.plan.stored import Ref
 from hypersum.protocol.api import Version
 from hypersum.store.payload import TRAILER_BYTES, trailer
+from hypersum.store.source import Source
 
 T = TypeVar("T")
 K = TypeVar("K")
@@ -105,7 +112,11 @@ def refs_of(
 
 def receipts_of(snapshot: Snapshot, read: Callable[[Part], bytes]) -> Iterator[Receipt]:
     for run in records.decode_manifest(read(snapshot.manifest), snapshot.manifest.ref).lists:
-        yield from records.each_listed(read(run.part))
+        yield from records.each_listed(records.list_from(map(read, run.parts)))
+
+
+def retractions_of(snapshot: Snapshot, read: Callable[[Part], bytes]) -> tuple[Retracted, ...]:
+    return records.decode_manifest(read(snapshot.manifest), snapshot.manifest.ref).retracted
 
 
 def goes_on_from(
@@ -114,28 +125,37 @@ def goes_on_from(
     """Whether `new` is no earlier version than `old`, and has each of its files at no less a length.
 
     That holds within a life of a day, unless the cluster has gone back, as to old disks or a backup.
+    It may lack the files that it has retracted. It must lack those that `old` has, or know better.
     """
 
-    def lengths(snapshot: Snapshot, read: Callable[[Part], bytes]) -> dict[bytes, int]:
-        segments = (receipt.segment for receipt in receipts_of(snapshot, read))
-        return dict(sorted((file_key(segment), segment.end) for segment in segments))
+    def lengths(ledger: Ledger) -> dict[bytes, int]:
+        return dict(sorted((file_key(one.segment), one.segment.end) for one in ledger.receipts))
 
     if new.manifest == old.manifest:
         return True
-    has, had = lengths(new, read_new), lengths(old, read_old)
+    ours, theirs = retractions_of(new, read_new), retractions_of(old, read_old)
+    own, turns = Ledger(receipts_of(new, read_new)), {file.id: file.turn for file in ours}
+    unknown = (file for file in theirs if not file.is_counted and turns.get(file.id, 0) <= file.turn)
+    if any(counts(own, file) for file in unknown if file.stands):
+        return False
+    has, had = lengths(own), lengths(without(Ledger(receipts_of(old, read_old)), ours))
     return new.version >= old.version and all(has.get(file, 0) >= end for file, end in had.items())
 
 
-def without_captures(listed: bytes) -> list[Receipt]:
-    return [r if r is VOID else replace(r, segment=r.segment.expired()) for r in records.each_listed(listed)]
+def without_captures(data: bytes) -> list[Receipt | int]:
+    """Return the items of a list of receipts, or of an amendment."""
+    return [
+        r if isinstance(r, int) else replace(r, segment=r.segment.expired()) for r in records.each_item(data)
+    ]
 
 
-class Archive:
+class Archive(Source):
     def __init__(self, address: str | Path) -> None:
         place, self.life = split_address(address)
         self.objects = BucketObjects(place) if is_url(place) else FolderObjects(place)
         self.address = self.objects.address
         self._listing: tuple[float, dict[str, list[Entry]]] | None = None
+        self._listing_lock = Lock()
         self._verdicts = defaultdict[str, set[Verdict]](set)  # By day. They are listed with the entries.
         self._fullest: dict[tuple[Entry, ...], Entry | None] = {}
         # Nothing is overwritten, so a damaged blob's successor has a name of its own. The latest stands.
@@ -166,6 +186,21 @@ class Archive:
     def blob(self, blob: str) -> bytes:
         """Return a verified blob, with its checksum."""
         return checked_blob(f"{self.address}: {self._key(blob)}", self._read(self._key(blob)))
+
+    def _viewed(self, blob: str) -> bytes:
+        """Like `blob`, but from the disk itself, and as a view, which saves a copy."""
+        try:
+            return checked_blob(f"{self.address}: {(key := self._key(blob))}", self.objects.view(key))
+        except Unavailable:
+            self.ids()
+            raise
+
+    def size(self, blob: str) -> int:
+        """Read a blob back, and return how many bytes have been checked."""
+        return len(self._viewed(blob))
+
+    def checksum(self, blob: str) -> bytes:
+        return bytes(self._viewed(blob)[-TRAILER_BYTES:])
 
     def tiles(self, ref: Ref) -> bytes:
         return self.blob(ref.blob)
@@ -205,19 +240,34 @@ class Archive:
         """Whether it is given only to an address that names its life."""
         return self.words_on(entry)[-1:] not in ([], [Word.CHOSEN]) and entry.life != self.life
 
+    def is_withdrawn(self, day: str) -> bool:
+        """Whether the operator has said that none of a day's lives is to be read."""
+        newest = {entry.life: entry for entry in self.all_entries().get(day, ())}.values()
+        return {(*self.words_on(entry)[-1:],) for entry in newest} == {(Word.WITHDRAWN,)}
+
     def sync(self, day: str) -> None:
         self.objects.sync([f"{BLOBS}/{day}", BLOBS, MENDED, ENTRIES, IDS, VERDICTS])
 
     def blobs_of(self, entry: Entry, each: Callable[..., Iterable[Any]]) -> set[str]:
         return {ref.blob for ref in refs_of(self.version(entry).snapshot, self.part, each)}
 
+    def present(self, day: str) -> set[str]:
+        """Return the blobs of a day that are there now, sound or not."""
+        mended = (name.rpartition("_")[0].replace("_", "/") for name in self.objects.names(MENDED))
+        own = {f"{day}/{name}" for name in self.objects.names(f"{BLOBS}/{day}")}
+        return own.union(blob for blob in mended if blob.startswith(f"{day}/"))
+
     def read_back(self, entry: Entry, each: Callable[..., Iterable[Any]]) -> int:
         """Check every byte that taking an entry back would need, and return how many those are."""
-        return sum(each(lambda blob: len(self.blob(blob)), sorted(self.blobs_of(entry, each))))
+        return sum(each(self.size, sorted(self.blobs_of(entry, each))))
 
-    def all_entries(self) -> dict[str, list[Entry]]:
+    def all_entries(self, *, fresh: bool = False) -> dict[str, list[Entry]]:
         """Return each day's, in order."""
-        if not self._listing or time.monotonic() > self._listing[0] + LISTING_S:
+        with self._listing_lock:
+            return self._listed(fresh)
+
+    def _listed(self, fresh: bool) -> dict[str, list[Entry]]:
+        if fresh or not self._listing or time.monotonic() > self._listing[0] + LISTING_S:
             found = defaultdict(list)
             for entry in sorted(filter(None, map(Entry.parse, self.objects.names(ENTRIES)))):
                 found[entry.day].append(entry)
@@ -270,12 +320,26 @@ class Archive:
         shown = [entry for entry in shown if not self.is_set_aside(entry)]
         return sorted(shown, key=lambda entry: (entry.packets, entry.written_ms), reverse=True)
 
+    def is_replaced(self, entry: Entry) -> bool:
+        """Whether no life that stands has just the files of this entry, which is the newest of its own."""
+
+        def is_equal(other: Entry) -> bool:
+            with suppress(Corrupt, NotFound):
+                own, theirs = (replace(self.version(one).snapshot, version=0) for one in (entry, other))
+                return all(goes_on_from(a, self.part, b, self.part) for a, b in permutations((own, theirs)))
+            return entry.packets == other.packets  # Only their names are left to go by.
+
+        standing = self.standing(self.all_entries().get(entry.day, ()))
+        return not (any(one.life == entry.life for one in standing) or any(map(is_equal, standing)))
+
     def newest(self, day: str) -> list[Entry]:
         """Return the entries that stand for a day, of which there is at least one."""
         if not (own := self.entries_of(day)):
             raise NotFound(f"{self.address} has no version of {day}: `hypersum days` lists those that it has")
         if not (standing := self.standing(own)):
             lives = " or ".join(map(self.life_text, {entry.life: entry for entry in own}.values()))
+            if self.is_withdrawn(day):
+                raise Undecided(f"{day} has been withdrawn as wrong. To read it all the same, name {lives}")
             raise Undecided(
                 f"{self.address} lacks the version of {day} that has replaced its own: read another archive, "
                 f"or `archive --to` this one. To have what was set aside all the same, name {lives}"
@@ -309,8 +373,19 @@ class Archive:
             return goes_on_from(own, self.part, theirs, self.part) and (
                 not may_replace(other, self.origin(other), entry, self.origin(entry))
                 or goes_on_from(theirs, self.part, own, self.part)
+                or self._has_later_word(entry, other)
             )
         return False
+
+    def _has_later_word(self, entry: Entry, other: Entry) -> bool:
+        """Whether it knows of a retraction that was made in the other's life, after the other's version.
+
+        Its files are then no older than that, since a cluster takes back no version from before one.
+        """
+        ours, theirs = (retractions_of(self.version(one).snapshot, self.part) for one in (entry, other))
+        turns, cluster = {file.id: file.turn for file in theirs}, cluster_of(entry.life)
+        later = (file for file in ours if file.turn > turns.get(file.id, 0))
+        return any(trunk_of(other.life) == f"{cluster}-{file.life}" for file in later)
 
     def days(self) -> list[DayInfo]:
         """Return its days. One whose readers are refused has version 0, and no number of packets."""
@@ -355,7 +430,8 @@ class Archive:
             doubtful=last.doubtful or found.has_lasting_doubt,
             expired=manifest.cutoff,
             of_cluster=True,
-            measured=snapshot.measured or Measured(lacks=_WITHOUT_BYTES),
+            measured=snapshot.measured or (None if snapshot.table else Measured(lacks=_WITHOUT_BYTES)),
+            table=snapshot.table,
             silences=last.silences,
             writers=last.writers,
             other_lives={f"{self.address}#{one.life}": one.packets for one in standing if one != newest},
@@ -367,18 +443,20 @@ class Archive:
     def part(self, part: Part) -> bytes:
         return records.checked(part, self.stretch(part.ref.blob, part.ref.offset, part.ref.size))
 
+    def tile_stretch(self, ref: Ref, at: int, size: int) -> bytes:
+        return self.stretch(ref.blob, ref.offset + at, size)
+
     def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
         key = self._key(ref.blob)
         try:
-            return slice_tile(
-                lambda at, size: self.stretch(ref.blob, ref.offset + at, size), ref.size, lo, hi
-            )
+            return slice_tile(partial(self.tile_stretch, ref), ref.size, lo, hi)
         except Corrupt as error:
             raise Corrupt(f"{key}: {error}") from error
 
     def receipts(self, day: str) -> list[Receipt]:
         lists = self.manifest(day).lists if self.entries_of(day) else ()
-        return [receipt for run in lists for receipt in without_captures(self.part(run.part))]
+        each = (records.list_from(map(self.part, run.parts)) for run in lists)
+        return [receipt for data in each for receipt in records.with_voids(without_captures(data))]
 
     def capture(self, receipt: Receipt) -> BinaryIO:
         raise NotFound(f"{receipt.tap}/{receipt.name}: an archive keeps no captures")

@@ -37,6 +37,8 @@ class Outcome(Struct):
     undecided: str = ""  # Why the archive's readers are refused the day.
     outdated: str = ""  # Set if the cluster serves a version that the archive has set aside.
     aged_out: bool = False  # It has expired, and is older than the archive keeps objects.
+    thinned: bool = False  # This run has taken its hours and minutes out of the archive.
+    removed: bool = False  # This run has deleted it from the archive.
 
     @property
     def warning(self) -> str:

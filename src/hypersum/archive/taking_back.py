@@ -13,10 +13,10 @@ from itertools import chain, count
 
 from msgspec.structs import replace
 
+from hypersum.archive.columns import fitting_columns
 from hypersum.archive.entries import Entry
 from hypersum.archive.expiring import alike_by_name, entry_of_expired
 from hypersum.archive.lives import branches_beside, own_lives
-from hypersum.archive.measures import fitting_measures
 from hypersum.archive.originals import NotLeft, Originals, copy_name
 from hypersum.archive.origins import with_latest_origin
 from hypersum.archive.reading import (
@@ -36,13 +36,15 @@ from hypersum.archive.runs import (
     parse_range,
     with_archived_caveats,
 )
+from hypersum.archive.thinning import is_thinned
 from hypersum.client.cluster import Cluster
 from hypersum.client.status import held_days
 from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.plan import pages, records
+from hypersum.plan.columns import Columns
 from hypersum.plan.day import Snapshot
-from hypersum.plan.manifest import Measured, Page, Part
-from hypersum.plan.receipt import VOID, Receipt
+from hypersum.plan.manifest import Page, Part
+from hypersum.plan.receipt import Receipt
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from hypersum.protocol.uploads import RESUMABLE_LEASE_S
@@ -63,7 +65,7 @@ def take_days_back(cluster: Cluster, days: str, archive: Archive) -> Iterator[Ou
         if known and known != day.version:
             cluster.call(api.TakeCaveats(day.day, known), busy_s=120)
             outcome.took_caveats = True
-        if day.version and (day.is_lost or _gains_bytes(cluster, archive, day)):
+        if day.version and (day.is_lost or _gains_columns(cluster, archive, day)):
             with room.taking(_mending_bytes(archive, pool, day)):
                 _mend(cluster, archive, pool, day, outcome)
         else:
@@ -83,6 +85,11 @@ def _take_back(
         return
     if day.has_captures:
         raise HypersumError(api.NOT_EMPTY)
+    if is_thinned(version.snapshot):
+        raise HypersumError(
+            "`keep_hours_days` has thinned it, so no cluster could add a file to it: "
+            "read it where it is, or take it back from an archive that has its hours"
+        )
     if day.off_site:
         version = with_archived_caveats(
             archive, replace(day, version=version), archive.all_entries()[day.day]
@@ -129,32 +136,32 @@ def _equal_of(archive: Archive, day: api.HeldDay) -> tuple[Snapshot, bool]:
     return own, True
 
 
-def _archived_bytes(archive: Archive, day: api.HeldDay, receipts: Iterable[Receipt]) -> Iterator[Measured]:
-    """Yield those from which the cluster's passes can go on, with the captures that it has."""
-    return fitting_measures(archive, archive.entries_of(day.day)[::-1], receipts, least_cutoff=day.last_gone)
+def _archived_columns(archive: Archive, day: api.HeldDay, receipts: Iterable[Receipt]) -> Iterator[Columns]:
+    """Yield those from which the cluster can go on, with the captures that it has."""
+    return fitting_columns(archive, archive.entries_of(day.day)[::-1], receipts, least_cutoff=day.last_gone)
 
 
-def _gains_bytes(cluster: Cluster, archive: Archive, day: api.HeldDay) -> bool:
-    """Whether the archive has bytes and services that the cluster lacks, and can't count again."""
+def _gains_columns(cluster: Cluster, archive: Archive, day: api.HeldDay) -> bool:
+    """Whether the archive has columns that the cluster lacks, and can't count again."""
     assert day.version
-    is_stuck = (day.measured or Measured()).cutoff < day.last_gone
-    return is_stuck and any(_archived_bytes(archive, day, receipts_of(day.version.snapshot, cluster.part)))
+    is_stuck = day.columns.cutoff < day.last_gone
+    return is_stuck and any(_archived_columns(archive, day, receipts_of(day.version.snapshot, cluster.part)))
 
 
-def _mended_bytes(writer: "_Writer", day: api.HeldDay, archived: Iterable[Measured]) -> Measured | None:
+def _mended_columns(writer: "_Writer", day: api.HeldDay, archived: Iterable[Columns]) -> Columns:
     """Store the first that are whole: the day's own, unless those need a capture that is gone, or others."""
-    own, failures = [day.measured] if day.measured else [], list[Exception]()
-    is_enough = day.measured and day.measured.cutoff >= day.last_gone
-    for measured in chain(own, archived) if is_enough else chain(archived, own * day.is_lost):
+    own, failures = [day.columns] if day.columns else [], list[Exception]()
+    is_enough = day.columns and day.columns.cutoff >= day.last_gone
+    for columns in chain(own, archived) if is_enough else chain(archived, own * day.is_lost):
         try:
-            return writer.measures(measured)
+            return writer.columns(columns)
         except NotLeft as error:
             failures.append(error)
     if failures and not _has_lost_packets(day):  # Otherwise those come first.
         text = f"its packets are whole, but it has lost part of its bytes and services, {failures[0]}"
         remedy = f". `hypersum delete {day.day} --captures` does without them, and keeps the packets' matrix"
         raise NotFound(text + remedy * day.is_lost) from failures[0]
-    return None
+    return Columns()
 
 
 def _has_lost_packets(day: api.HeldDay) -> bool:
@@ -192,15 +199,17 @@ def _mend(cluster: Cluster, archive: Archive, pool: Executor, day: api.HeldDay, 
     with _leased(cluster) as owner:
         source = Originals(cluster, archive, day.version)
         writer = _Writer(cluster, source, pool, day.day, owner, is_own=is_own)
-        snapshot = replace(snapshot, version=day.last_version + 1, withdrawn=own.withdrawn, measured=None)
+        snapshot = Columns().given_to(
+            replace(snapshot, version=day.last_version + 1, withdrawn=own.withdrawn)
+        )
         try:
             snapshot = writer.snapshot(snapshot, day.version.signed_off)
         except NotLeft as error:
             fate = "has lost" if _has_lost_packets(day) else "can't read"
             text = f"the cluster {fate} part of its version {own.version}, {error}"
             raise NotFound(text + _replacing_text(archive, pool, day)) from error
-        archived = _archived_bytes(archive, day, receipts_of(snapshot, cluster.part))
-        snapshot = replace(snapshot, measured=_mended_bytes(writer, day, archived))
+        archived = _archived_columns(archive, day, receipts_of(snapshot, cluster.part))
+        snapshot = _mended_columns(writer, day, archived).given_to(snapshot)
         call = api.TakeBack(day.day, replace(day.version, snapshot=snapshot), day.last_version, "")
         cluster.call(replace(call, mends=own.manifest.digest), busy_s=120)
     outcome.version, outcome.copied_bytes = snapshot.version, sum(writer.sizes)
@@ -314,8 +323,8 @@ class _Writer:
         new = mapped(snapshot, Part, lambda root: self._manifest(root, snapshot, signers))
         return replace(new, withdrawn=tuple(tap for tap in new.withdrawn if tap not in signers))
 
-    def measures(self, measured: Measured) -> Measured:
-        return mapped(measured, Part, self._manifest)
+    def columns(self, columns: Columns) -> Columns:
+        return Columns(*mapped(columns, Part, self._manifest))
 
     def _manifest(self, root: Part, snapshot: Snapshot | None = None, signers: Collection[str] = ()) -> Part:
         """Store all that a manifest names and then itself, and return where it now is."""
@@ -332,13 +341,13 @@ class _Writer:
             page = records.unpack(contents[part], Page if part in whole_pages else pages.TileList)
             contents[part] = records.pack(mapped(page, Ref, move))
         epoch = epoch_of(self._owner) + 1  # No earlier deletion of the day ends a receipt with this one.
-        for run in manifest.lists:
-            if self._is_own and records.digest(contents[run.part]) == run.part.digest:
+        for part in (part for run in manifest.lists for part in run.parts):
+            if self._is_own and records.digest(contents[part]) == part.digest:
                 continue
-            receipts = (
-                r if r is VOID else replace(r, epoch=epoch) for r in without_captures(contents[run.part])
+            items = without_captures(contents[part])
+            contents[part] = records.encode(
+                [r if isinstance(r, int) else replace(r, epoch=epoch) for r in items]
             )
-            contents[run.part] = records.encode_receipts(receipts)
         by_blob = defaultdict[str, dict[Part, bytes]](dict)
         for part in sorted(contents, key=lambda part: part.ref.offset):
             by_blob[part.ref.blob][part] = contents[part]

@@ -1,6 +1,6 @@
 """The carry: all that one piece of a file hands to the next.
 
-It depends only on the file's bytes up to the cut, so counting a piece again gives the same carry.
+It depends only on the file's bytes up to the cut and on its settings, so a recount gives the same carry.
 """
 
 import msgspec
@@ -24,6 +24,7 @@ class Carry(msgspec.Struct, frozen=True, array_like=True):
     decoder: bytes | None = None  # None at the first byte of a file.
     bookmark: Bookmark = Bookmark()
     hours: tuple[int, ...] = ()  # Every epoch hour so far, for the limits.
+    mirror: bool = False  # Whether packets count by what their tunnel carries: see `tunnels.py`.
     rule: int = COUNTING_RULE  # By which the file's packets are found.
 
     def to_bytes(self) -> bytes:
@@ -49,10 +50,10 @@ def open_carry(data: bytes | None) -> Carry:
     return carry
 
 
-def can_resume(data: bytes, taken_under: int = COUNTING_RULE) -> bool:
+def can_resume(data: bytes, taken_under: int = COUNTING_RULE, mirror: bool = False) -> bool:
     """Whether a stored carry suits its capture and this machine. One that doesn't must be made again."""
     try:
-        if (carry := open_carry(data)).rule != reading_rule(taken_under):
+        if (carry := open_carry(data)).rule != reading_rule(taken_under) or carry.mirror != mirror:
             return False
         decoder = carry.decoder
         member = DecoderCarry.decode(decoder).member if decoder else None

@@ -25,9 +25,11 @@ class Kind(IntEnum):
     PACKETS = 0
     BYTES = 1
     SERVICES = 2
+    TABLE = 3
 
 
 ONLY_PACKETS, MEASURES = (Kind.PACKETS,), (Kind.BYTES, Kind.SERVICES)
+ONLY_TABLE, WITH_TABLE = (Kind.TABLE,), (Kind.PACKETS, Kind.TABLE)
 
 
 class Span(Struct, frozen=True, array_like=True, gc=False):
@@ -62,6 +64,17 @@ class HourCount(Struct, frozen=True, gc=False, omit_defaults=True):
     span: Span | None = None  # Releases before 0.10.0 recorded none, nor the next two.
     dropped: int = 0  # The packets that their records say were lost just before them.
     merged: int = 0  # The addressed ones over MAX_FRAME_BYTES, which offloading has made of several.
+    # What the table is checked against, as docs/formats.md defines it. Before 0.10.0 there were no prints.
+    opens: int = 0
+    accepts: int = 0
+    rows_print: int | None = None
+    taps_print: int | None = None
+    destinations_print: int | None = None
+
+    @property
+    def has_prints(self) -> bool:
+        """Whether it can check the table. It has all three prints, or none."""
+        return self.rows_print is not None
 
 
 class Statement(Struct, frozen=True, array_like=True, gc=False):
@@ -97,7 +110,7 @@ class PieceCensus(Struct, frozen=True, gc=False):
     hours: tuple[HourCount, ...]
     unaddressed: dict[str, int]  # Packets by reason.
     cut_short: bool
-    tunnelled: dict[str, int]  # Packets by kind of mirror tunnel.
+    tunnelled: dict[str, int]  # By kind of mirror tunnel, the packets that count as the tunnel's.
     rule: int = COUNTING_RULE
     misread_form: str = ""  # Why a new upload with this piece is refused: see `formats.misread_form`.
     left_over: int = 0  # The bytes at the end of a file that is cut short, which gave no packet.
@@ -108,6 +121,7 @@ class PieceCensus(Struct, frozen=True, gc=False):
     first_at_midnight: int = 0  # The number, from 1, of its first packet at 00:00:00.000000, if any.
     fragments: int = 0  # IP fragments other than first ones. Releases before 0.10.0 counted none.
     stated: tuple[Statement, ...] = ()  # Nor read any of these. See `drops.largest`.
+    mirror: bool = False  # Its packets were counted by what their tunnel carries: see `tunnels.py`.
 
 
 class Leaf(Struct, frozen=True):

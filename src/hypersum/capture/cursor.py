@@ -15,13 +15,13 @@ from hypersum.capture.census import WINDOW_PACKETS
 from hypersum.capture.compression import Buffers, Chunk, Content, Stream
 from hypersum.capture.holes import Holes, stretch_at
 from hypersum.capture.records import DETAIL, NO_DETAILS, Records
-from hypersum.capture.streams import CHUNK_BYTES
 from hypersum.capture.window import UNTIMED, Sampler, Window
 from hypersum.matrix.cells import Words
 from hypersum.matrix.keys import Section
 from hypersum.native import _loops
 
 _SPOOL_BYTES = 32 << 20
+_STEP_PACKETS = 1 << 13  # Their records and details stay in a core's own cache.
 # Where each field starts in a word from `describe`. It holds one more than its value, or 0 for none.
 TRANSPORT_SHIFTS = {"proto": 34, "sport": 17, "dport": 0}
 TRANSPORT_MASK = 2**17 - 1
@@ -51,7 +51,7 @@ class Cursor:
         self._chunks: Iterator[Chunk] = chain(
             Content(stream, buffers, carry=start.decoder, last=last, rule=start.rule), [b""] * last
         )
-        self.records = Records(start.bookmark, start.rule)
+        self.records = Records(start.bookmark, start.rule, mirror=start.mirror)
         self.window = Window(start.position, sampler=sampler)
 
     def step(self, limit: int, details: npt.NDArray[np.void] | bytearray = NO_DETAILS) -> bool:
@@ -85,23 +85,23 @@ def read_packets(
     skip: int,
     end: int,
     holes: Holes = (),
-    chunk_bytes: int = CHUNK_BYTES,
+    chunk_bytes: int | None = None,
 ) -> Iterator[Packets]:
     """A piece's packets with indexes from `skip` up to `end`. Each has the second by which it was counted.
 
     Those in `holes` come too, for their identity, but never together with others.
+    With `chunk_bytes` the content is copied into chunks of that size, and each is walked at once.
     """
-    buffers = Buffers(np.empty(chunk_bytes, np.uint8).data)
-    cursor, room = Cursor(stream, carry, last=last, buffers=buffers), np.empty(WINDOW_PACKETS, DETAIL)
+    buffers = Buffers(np.empty(chunk_bytes, np.uint8).data) if chunk_bytes else None
+    most = WINDOW_PACKETS if chunk_bytes else _STEP_PACKETS
+    cursor, room = Cursor(stream, carry, last=last, buffers=buffers), np.empty(most, DETAIL)
     window = cursor.window
     # Packets before a capture's first timestamp take its second, so they wait for it. There may be gigabytes.
     with SpooledTemporaryFile(_SPOOL_BYTES) as spool:
         waiting = 0
         while (first := window.packets) < end or waiting:
             stop = min(
-                edge
-                for edge in (skip, end, first + WINDOW_PACKETS, stretch_at(holes, first)[1])
-                if edge > first
+                edge for edge in (skip, end, first + most, stretch_at(holes, first)[1]) if edge > first
             )
             if not cursor.step(stop - first, room):
                 return

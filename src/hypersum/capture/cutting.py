@@ -2,7 +2,6 @@
 
 from collections import Counter
 from collections.abc import Iterator
-from dataclasses import replace
 
 from hypersum.capture.carry import Carry
 from hypersum.capture.census import SHARED_START, WINDOW_PACKETS
@@ -19,11 +18,11 @@ MAX_UNTIMED = 1_000_000  # Packets before the first timestamp. They wait in memo
 class Cutter:
     """Goes on from `start`. Windows are numbered, and `holes` are placed, from the capture's beginning."""
 
-    def __init__(self, start: Carry, holes: Holes, *, keep_keys: bool, noted: bool = False) -> None:
+    def __init__(self, start: Carry, holes: Holes, *, keep_keys: bool, noted: bool = True) -> None:
         """Without `keep_keys`, a window's keys last only until the next are asked for."""
         self._keep_keys = keep_keys
-        self.records = Records(start.bookmark, start.rule)
-        self._rule = start.rule
+        self.records = Records(start.bookmark, start.rule, mirror=start.mirror)
+        self._settings = start.mirror, start.rule
         self._holes = holes
         self.window = Window(start.position, noted=noted)
         self._waiting: list[HourKeys] = []
@@ -58,8 +57,8 @@ class Cutter:
         window, waiting = self.window, self._waiting
         first = window.packets - len(window)
         self._find_start()
-        is_counted = not is_in(self._holes, first)
-        for part in window.by_hour(first // WINDOW_PACKETS) if len(window) else ():
+        is_counted, keep_keys = not is_in(self._holes, first), self._keep_keys or self.first_s is None
+        for part in window.by_hour(first // WINDOW_PACKETS, keep_keys=keep_keys) if len(window) else ():
             self._admit(part.epoch_hour)
             if is_counted:
                 waiting.append(part)
@@ -68,15 +67,16 @@ class Cutter:
             self.fragments += window.fragments
         if (first_s := self.first_s) is not None:
             for part in waiting:
-                yield replace(part, first_s=first_s, last_s=first_s) if part.first_s == UNTIMED else part
+                yield part.dated(first_s) if part.first_s == UNTIMED else part
             waiting.clear()
-        window.clear(keep_keys=self._keep_keys or bool(waiting))
+        window.clear()
 
     def hand_over(self, decoder: bytes) -> Carry:
         """The carry at a piece's end, once its last window has been ended."""
         if self.first_s is None and self.window.packets:
             raise NoHandOver("no packet so far has a timestamp, so their hour depends on a later piece")
-        return Carry(self.position, decoder, self.records.bookmark(), tuple(sorted(self._hours)), self._rule)
+        hours = tuple(sorted(self._hours))
+        return Carry(self.position, decoder, self.records.bookmark(), hours, *self._settings)
 
     def _find_start(self) -> None:
         if self.first_s is not None or not self.window.packets:

@@ -16,12 +16,13 @@ MAX_RECORD_BYTES = 16 << 20
 USUAL_SNAP_LENGTH = 262_144
 MAX_FOOTER_BYTES = 256
 INTERFACE = struct.Struct("qqQq")  # Link type, snap length, ticks in a second, offset in seconds.
-# What the walk can tell of each packet. `start` (of its record), `frame` and `ip` (its outermost
-# IP header, if `section` says that it has one) are offsets in `Records.data`.
+# What the walk can tell of each packet. `start` (of its record), `frame` and `ip` (the IP header that
+# counts, if `section` says that it has one) are offsets in `Records.data`. It counts as so many `bytes`:
+# its `wire` length, without any mirror's headers.
 DETAIL = np.dtype(
     [(name, np.int64) for name in ("start", "frame", "captured", "wire", "link", "second")]
     + [(name, np.uint64) for name in ("ticks", "ticks_per_s", "section")]
-    + [("ip", np.int64)]
+    + [("ip", np.int64), ("bytes", np.int64)]
 )
 EARLIER_S, LATER_S = 86_400, 366 * 86_400  # The steps of a clock that the walk takes for usual.
 _LINK_ERF = 197

@@ -1,34 +1,33 @@
-"""Add windows into leaves: each packet goes into exactly one leaf, of its own hour.
+"""Add windows into leaves: each packet goes into exactly one leaf of each kind, of its own hour.
 
-Which windows share a leaf depends only on the packets, so counting again, on any number of threads,
-gives the same leaves.
+Which windows share a leaf depends only on the packets, and on whether they are noted. So counting again gives
+the same leaves, on any number of threads, and whatever other kinds are made beside them.
 """
 
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
-import numpy as np
-from xxhash import xxh3_64_intdigest
-
-from hypersum.capture.census import LEAF_WINDOWS, ONLY_PACKETS, Kind, Leaf
-from hypersum.capture.piles import Pile, ServicePile
+from hypersum.capture.census import LEAF_WINDOWS, Kind, Leaf
+from hypersum.capture.piles import Fold, Pile, TallyPile
 from hypersum.capture.window import HourKeys
-from hypersum.matrix.cells import Cells, sample_keys, transpose
+from hypersum.matrix.cells import Cells, add, sample_keys, transpose
 from hypersum.matrix.keys import Section
-from hypersum.matrix.services import paired, without_zeros
-from hypersum.matrix.tile import encode
+from hypersum.matrix.tile import TileWriter
 
-LEAF_BYTES = 36 << 20  # Making a leaf needs about two and a half times what waits for it.
+LEAF_BYTES = 36 << 20  # Making leaves needs about three times what waits for them.
+# Each band takes whole blocks of a leaf, so it has dozens. Smaller ones cost more CPU than they save bytes.
+LEAST_BLOCK_WORDS, PACKETS_A_BLOCK_WORD = 4096, 128
 
 
 @dataclass(slots=True)
 class Group:
-    """The packets of some windows in one hour, not yet added together."""
+    """The packets of some windows in one hour, not yet added together into leaves."""
 
     epoch_hour: int
-    kinds: tuple[Kind, ...]
     windows: int = 0
-    piles: dict[Section, Pile | ServicePile] = field(default_factory=dict)
+    packets: int = 0
+    fingerprint: int = 0
+    piles: dict[Section, Pile | TallyPile] = field(default_factory=dict)
 
     @property
     def size(self) -> int:
@@ -36,63 +35,79 @@ class Group:
 
     def put(self, window: HourKeys) -> None:
         self.windows += 1
+        self.packets += sum(map(len, window.keys.values()))
+        self.fingerprint += window.sums.fingerprint
         for section, keys in window.keys.items():
             if section not in self.piles:
-                self.piles[section] = Pile(section) if self.kinds == ONLY_PACKETS else ServicePile(section)
+                self.piles[section] = (TallyPile if window.is_noted else Pile)(section)
             self.piles[section].put(keys)
 
 
-def leaf_groups(windows: Iterable[HourKeys], kinds: tuple[Kind, ...] = ONLY_PACKETS) -> Iterator[Group]:
+def leaf_groups(windows: Iterable[HourKeys]) -> Iterator[Group]:
     """Join the windows of each hour. When too much is waiting, the largest groups go first."""
-    groups: dict[int, Group] = {}
-    waiting = 0
+    groups, size = dict[int, Group](), 0
 
     def release(epoch_hour: int) -> Group:
-        nonlocal waiting
-        waiting -= groups[epoch_hour].size
+        nonlocal size
+        size -= groups[epoch_hour].size
         return groups.pop(epoch_hour)
 
     for window in windows:
-        hour = window.epoch_hour
-        group = groups.setdefault(hour, Group(hour, kinds))
-        waiting -= group.size
+        group = groups.setdefault(hour := window.epoch_hour, Group(hour))
+        size -= group.size
         group.put(window)
-        waiting += group.size
+        size += group.size
         if group.windows == LEAF_WINDOWS:
             yield release(hour)
-        if waiting > LEAF_BYTES:
+        if size > LEAF_BYTES:
             largest_last = sorted(groups, key=lambda hour: groups[hour].size)
-            while waiting > LEAF_BYTES // 2:  # Down to half, so that the sort is rare.
+            while size > LEAF_BYTES // 2:  # Down to half, so that the sort is rare.
                 yield release(largest_last.pop())
-    for hour in sorted(groups):
-        yield release(hour)
+    yield from map(release, sorted(groups))
 
 
-def make_leaves(group: Group, sample_stride: int) -> list[Leaf]:
-    """Return a leaf of each of the group's kinds, unless it would be empty."""
-    chunks: dict[Kind, list[Cells]] = {kind: [] for kind in Kind}
-    for pile in group.piles.values():
-        if isinstance(pile, Pile):
-            cells = pile.cells()
-            chunks[Kind.PACKETS] += [cells, transpose(cells)] if cells.section else [cells]
-            continue
-        for section, keys, packets, sizes in pile.sums():
-            # An unaddressed cell has no service. It is there so that the matrix adds up to the receipts.
-            whole = (
-                paired(section, keys, packets, sizes) if section else Cells(section, keys, packets + sizes)
-            )
-            chunks[Kind.SERVICES].append(whole)
-            links = keys[:, : (plain := section.without_service).words]
-            ends = np.flatnonzero(np.append((links[1:] != links[:-1]).any(axis=1), True))
-            links = links.take(ends, axis=0)
-            for kind, counts in (Kind.PACKETS, packets), (Kind.BYTES, sizes):
-                if kind in group.kinds:
-                    sums = np.diff(counts.cumsum().take(ends), prepend=np.uint64(0))
-                    chunks[kind].append(without_zeros(Cells(plain, links, sums)))
+class _LeafWriter:
+    def __init__(self, group: Group, kind: Kind, sample_stride: int) -> None:
+        self._epoch_hour, self._kind, self._stride = group.epoch_hour, kind, sample_stride
+        block_words = max(LEAST_BLOCK_WORDS, group.packets // PACKETS_A_BLOCK_WORD)
+        self._tile = TileWriter(is_leaf=True, block_words=block_words)
+        self._samples, self._offset = list[bytes](), group.fingerprint
 
-    def leaf(kind: Kind) -> Leaf:
-        data = encode(own := sorted(chunks.pop(kind), key=lambda cells: cells.section))
-        samples = sample_keys(own, sample_stride, offset=xxh3_64_intdigest(data))
-        return Leaf(group.epoch_hour, data, sum(map(len, own)), samples, kind)
+    def write(self, chunks: Iterable[Cells]) -> None:
+        for cells in chunks:
+            self._tile.write(cells)
+            self._samples += sample_keys([cells], self._stride, self._offset)
+            self._offset -= cells.keys.size
 
-    return [leaf(kind) for kind in group.kinds if any(chunks[kind])]
+    def finish(self) -> Leaf:
+        return Leaf(self._epoch_hour, self._tile.finish(), self._tile.cells, tuple(self._samples), self._kind)
+
+
+def make_leaves(group: Group, kinds: tuple[Kind, ...], sample_stride: int) -> list[Leaf]:
+    """Add up a group's piles, and encode them in both orientations, as a leaf of each kind."""
+    writers = {kind: _LeafWriter(group, kind, sample_stride) for kind in kinds}
+    for kind, chunks in _sections(group):
+        if kind in writers:
+            writers[kind].write(chunks)
+    return [writer.finish() for writer in writers.values()]
+
+
+def _sections(group: Group) -> Iterator[tuple[Kind, Iterable[Cells]]]:
+    """Yield each kind's sections in their order. One that is passed over costs nothing."""
+    hour, piles = group.epoch_hour, [group.piles[section] for section in sorted(group.piles)]
+    links = [pile.cells() for pile in piles if isinstance(pile, Pile)]
+    yield Kind.PACKETS, links
+    yield Kind.PACKETS, (transpose(cells) for cells in links if cells.section)
+    if not (families := [pile.entries() for pile in piles if isinstance(pile, TallyPile)]):
+        return
+    addressed = [entries for entries in families if entries.section]
+    for entries in families:
+        yield Kind.PACKETS, entries.cells(Fold.LINKS, hour)
+        yield Kind.TABLE, entries.cells(Fold.ROWS, hour)
+    for entries in addressed:
+        entries.transpose()
+        yield Kind.PACKETS, entries.cells(Fold.LINKS, hour)
+        yield Kind.TABLE, entries.cells(Fold.ROWS, hour)
+    yield Kind.TABLE, [add([cells for own in families for cells in own.cells(Fold.TAP_MINUTES, hour)])]
+    for entries in addressed:
+        yield Kind.TABLE, entries.cells(Fold.DESTINATION_MINUTES, hour)

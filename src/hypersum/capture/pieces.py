@@ -12,7 +12,6 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
-from dataclasses import replace
 from functools import partial
 from itertools import chain, takewhile
 from typing import Any
@@ -56,13 +55,13 @@ __all__ = [
     "resumed",
 ]
 
-# Keys that wait to be added while a piece is walked. 16 MiB of compressed headers give about 6 MiB.
+# Keys that wait to be added while a piece is walked. 16 MiB of compressed headers give about 18 MiB.
 AHEAD_BYTES = 64 << 20
 _PART_BYTES = 1024  # Python's own share of a part, which matters when a window has many hours.
 
 
 def count_piece(
-    stream: Stream,
+    stream: Stream | Content,
     carry: bytes | None,
     *,
     last: bool,
@@ -73,16 +72,21 @@ def count_piece(
     sample_stride: int,
     threads: int = 1,
     kinds: tuple[Kind, ...] = ONLY_PACKETS,
+    links_only: bool = False,
 ) -> PieceCensus:
     """Read `stream` to its end, and pass each leaf to `on_leaf`. Both callbacks run in the caller's thread.
 
     Unless the piece is the `last`, `on_carry` gets the next one's carry, before any leaf is made if memory
     allows. The capture's first `skip` packets, and those in `holes`, are in no hour or leaf. Raises
     `Refused` with the offset and the cause, or `NoHandOver` if the file has to be counted as one piece.
+
+    With `links_only` it reads no ports, which saves a tenth. Its hours then have no prints, and it no table.
     """
     start = open_carry(carry)
     left_out = joined([(0, skip), *holes])
-    cutter, tally = Cutter(start, left_out, keep_keys=threads > 1, noted=kinds != ONLY_PACKETS), Tally()
+    is_awaited = bool(on_carry) and not last
+    cutter = Cutter(start, left_out, keep_keys=threads > 1 or is_awaited, noted=not links_only)
+    tally = Tally()
 
     def cut(chunk: Chunk) -> list[HourKeys] | None:
         return None if cutter.records.ended else list(cutter.cut(chunk))
@@ -99,17 +103,20 @@ def count_piece(
             pool = ThreadPoolExecutor(threads)
             stack.callback(pool.shutdown, cancel_futures=True)
             spread = partial(in_order, pool, threads)
-        if threads > 1 and last and start.decoder is None and start.rule == COUNTING_RULE:
+        is_whole = last and start.decoder is None and start.rule == COUNTING_RULE
+        if threads > 1 and is_whole and not isinstance(stream, Content):
             content: Content = (parallel := ParallelContent(stream, pool, threads))
             steps = cut, lambda parts: parts and list(map(tally.observe, parts))
             batches = stack.enter_context(closing(parallel.through(steps)))
             windows: Iterable[HourKeys] = chain.from_iterable(takewhile(lambda p: p is not None, batches))
         else:
-            content = Content(stream, carry=start.decoder, last=last, rule=start.rule)
+            decode = partial(Content, carry=start.decoder, last=last, rule=start.rule)
+            content = stream if isinstance(stream, Content) else decode(stream)  # See `ahead.py`.
             parts = chain.from_iterable(map(cutter.cut, chain(content, [b""]))) if last else up_to_the_carry()
-            windows = map(tally.observe, _walked_ahead(parts) if on_carry and not last else parts)
-        make_leaves = partial(leaves.make_leaves, sample_stride=sample_stride)
-        for leaf in chain.from_iterable(spread(make_leaves, leaves.leaf_groups(windows, kinds))):
+            windows = map(tally.observe, _walked_ahead(parts) if is_awaited else parts)
+        make_leaves = partial(leaves.make_leaves, kinds=kinds, sample_stride=sample_stride)
+        groups = leaves.leaf_groups(window for window in windows if kinds)
+        for leaf in chain.from_iterable(spread(make_leaves, groups)):
             on_leaf(leaf)
 
     records, position, before = cutter.records, cutter.position, cutter.records.before_last
@@ -128,6 +135,7 @@ def count_piece(
         tunnelled=dict(sorted(cutter.tunnelled.items())),
         fragments=cutter.fragments,
         stated=records.stated,
+        mirror=start.mirror,
         left_over=records.left_over + content.left_over,
         sure=records.sure,
         sample=cutter.window.sampler.sample(),
@@ -141,9 +149,8 @@ def _walked_ahead(parts: Iterator[HourKeys]) -> Iterator[HourKeys]:
     waiting: deque[tuple[HourKeys, int]] = deque()
     held = 0
     for part in parts:
-        copies = {section: keys.copy() for section, keys in part.keys.items()}
-        size = _PART_BYTES + sum(keys.nbytes for keys in copies.values())
-        waiting.append((replace(part, keys=copies), size))
+        size = _PART_BYTES + sum(keys.nbytes for keys in part.keys.values())
+        waiting.append((part, size))
         held += size
         while held > AHEAD_BYTES:
             oldest, size = waiting.popleft()
@@ -169,13 +176,20 @@ def identities(stream: Stream, carry: bytes | None, *, last: bool, after: Sequen
     return found
 
 
-def beginning(taken_under: int) -> bytes | None:
+def beginning(taken_under: int, mirror: bool = False) -> bytes | None:
     """The carry with which a stored file is read again, so that it has the packets that its receipts name."""
-    return None if taken_under == COUNTING_RULE else Carry(rule=reading_rule(taken_under)).to_bytes()
+    carry = Carry(mirror=mirror, rule=reading_rule(taken_under))
+    return None if taken_under == COUNTING_RULE and not mirror else carry.to_bytes()
 
 
 def resumed(
-    *, packets: int, identity: bytes, latest_s: int, framing: bytes = b"", taken_under: int = COUNTING_RULE
+    *,
+    packets: int,
+    identity: bytes,
+    latest_s: int,
+    framing: bytes = b"",
+    taken_under: int = COUNTING_RULE,
+    mirror: bool = False,
 ) -> bytes:
     """The carry for a file of its own, with its own compression, that continues a capture.
 
@@ -186,7 +200,8 @@ def resumed(
         bookmark = msgspec.msgpack.decode(framing, type=Bookmark) if framing else Bookmark()
     except msgspec.DecodeError as error:
         raise Refused(f"the append's framing is malformed: {error}") from None
-    carry = Carry(Position(packets, identity, latest_s), bookmark=bookmark, rule=reading_rule(taken_under))
+    position = Position(packets, identity, latest_s)
+    carry = Carry(position, bookmark=bookmark, mirror=mirror, rule=reading_rule(taken_under))
     if not (carry.position.is_possible() and bookmark.is_possible()) or bookmark.split or bookmark.zeros:
         raise Refused("no capture can have the beginning that this append claims")
     return carry.to_bytes()

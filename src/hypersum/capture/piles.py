@@ -5,17 +5,22 @@ counts those in a table and keeps only the others for the sort.
 """
 
 from collections.abc import Iterator
+from enum import IntEnum
 
 import numpy as np
 
+from hypersum.capture.window import NOTES
 from hypersum.errors import InvariantError
-from hypersum.matrix.cells import Cells, Words, count_keys, count_packets, transpose
+from hypersum.matrix.block import BLOCK_CELLS
+from hypersum.matrix.cells import Cells, Words, count_packets
 from hypersum.matrix.keys import Section
+from hypersum.matrix.tile import CHUNK_BLOCKS
 from hypersum.native import _loops
 
 TABLE_BYTES = 2 << 20
 MIN_SIFTED = 1 << 16  # Fewer packets are sorted in less time than a table takes to clear.
 RESTING_PARTS = 7  # So many go straight to the sort after one that had few repeats, as in a flood.
+_HOUR_MINUTES = 64  # The room that the native loop wants for one destination's minutes.
 _OBJECT_BYTES = 512  # Python's own share of an array, which matters when a window has many hours.
 
 
@@ -59,45 +64,68 @@ class Pile:
         return cells
 
 
-class ServicePile:
-    """The same for noted keys, which become packets and bytes by link and service."""
+class TallyPile:
+    """The same for noted keys, which give the cells of both the links and the table.
+
+    An *entry* is a link, a service and a minute, with a tally of some packets that have those. The pile's
+    table has a slot for each of the latest entries, and what is pushed out waits for the sort.
+    """
 
     def __init__(self, section: Section) -> None:
         self.size = 0
         self._section = section
-        self._parts: list[Words] = []  # Rows, here and in the table: a link, a service, packets and bytes.
-        self._table: Words = np.zeros((0, section.words + 3), np.uint64)
+        self._parts: list[Words] = []
+        self._table: Words = np.zeros((0, section.words + NOTES), np.uint64)
 
     def put(self, keys: Words) -> None:
+        """Add a packet for each noted key. The caller may then reuse the array."""
         width = self._table.shape[1]
         if (slots := min(len(keys), TABLE_BYTES // 8 // width)) > 2 * len(self._table):
-            self._keep(self._table[self._table[:, -2] > 0])
+            self._parts.append(self._table)
             self._table = np.zeros((slots, width), np.uint64)
             self.size += self._table.nbytes
-        out = np.empty((len(keys), width), np.uint64)
-        self._keep(out[: _loops.sift_services(self._section.words, self._table, keys, out)].copy())
+        pushed = np.empty_like(keys)
+        pushed.resize((_loops.sift_tallies(self._section, self._table, keys, pushed), width), refcheck=False)
+        self._parts.append(pushed)
+        self.size += pushed.nbytes + _OBJECT_BYTES
 
-    def _keep(self, rows: Words) -> None:
-        self._parts.append(rows)
-        self.size += 2 * rows.nbytes + _OBJECT_BYTES  # A row may become two cells.
+    def entries(self) -> "Entries":
+        """Empty the pile."""
+        parts, self._parts, self._table = [*self._parts, self._table], [], self._table[:0].copy()
+        words, size = self._section.words, 0
+        loose = np.empty((sum(map(len, parts)), words + NOTES), np.uint64)
+        while parts:
+            size += _loops.gather_entries(words, parts.pop(), loose[size:])
+        _loops.sort_entries(words, loose[:size], entries := np.empty_like(loose[:size]))
+        return Entries(self._section, entries)
 
-    def sums(self) -> Iterator[tuple[Section, Words, Words, Words]]:
-        """Empty the pile. Yield each orientation's section, sorted keys, packets and bytes."""
-        rows = np.concatenate([*self._parts, self._table.compress(self._table[:, -2] > 0, axis=0)])
-        self._parts, self._table, section = [], rows[:0].copy(), self._section.with_service
-        keys = np.ascontiguousarray(rows[:, : section.words])
-        # One sort carries both sums in a word, unless wire lengths are absurd.
-        bits = int(rows[:, -2].sum()).bit_length()
-        if int(rows[:, -1].sum()).bit_length() + bits <= 64:
-            both = count_keys(section, keys, rows[:, -1] << np.uint64(bits) | rows[:, -2])
-            cells = Cells(section, both.keys, both.counts & np.uint64(2**bits - 1))
-            sizes = both.counts >> np.uint64(bits)
-        else:
-            cells = count_keys(section, keys, rows[:, -2])
-            sizes = count_keys(section, keys, rows[:, -1]).counts
-        del rows, keys
-        yield section, cells.keys, cells.counts, sizes
-        if section.has_service:
-            other = transpose(Cells(section, cells.keys, np.arange(len(cells), dtype=np.uint64)))
-            order = other.counts.view(np.int64)
-            yield other.section, other.keys, cells.counts.take(order), sizes.take(order)
+
+class Fold(IntEnum):
+    """What entries are added up by. The native loop knows these numbers."""
+
+    LINKS = 0
+    ROWS = 1
+    DESTINATION_MINUTES = 2
+    TAP_MINUTES = 3
+
+
+class Entries:
+    """One hour's entries, in the order of a section of the links. Every section follows from them."""
+
+    def __init__(self, section: Section, entries: Words) -> None:
+        self.section, self._entries = section, entries
+
+    def transpose(self) -> None:
+        """Go on in the other orientation."""
+        size = _loops.transpose_entries(self.section.words, self._entries, np.empty_like(self._entries))
+        self.section, self._entries = self.section.transposed, self._entries[:size]
+
+    def cells(self, fold: Fold, epoch_hour: int) -> Iterator[Cells]:
+        """Yield chunks in key order. Destinations' minutes need the orientation by destination."""
+        own, left, hour = self.section, self._entries, epoch_hour % 24
+        section = (own, own.rows, own.minutes, Section.TAP_MINUTES)[fold]
+        while len(left):
+            out = Cells.allocate(section, min(len(left) + _HOUR_MINUTES, CHUNK_BLOCKS * BLOCK_CELLS))
+            taken, made = _loops.fold_entries(own.words, fold, hour, left, out.keys, out.counts, *out.further)
+            yield out[:made]
+            left = left[taken:]

@@ -66,6 +66,7 @@ _LINK_NAMES = {
     107: "Frame Relay",
     119: "802.11 with Prism header",
     127: "802.11 with radiotap",
+    149: "private, and not PKTAP around a supported one",
     187: "Bluetooth HCI",
     189: "Linux USB",
     192: "PPI around another link type, such as 802.11",
@@ -76,7 +77,7 @@ _LINK_NAMES = {
     249: "USBPcap",
     252: "Wireshark upper PDU",
     253: "Netlink",
-    258: "PKTAP",
+    258: "PKTAP around another link type, such as 802.11",
     288: "USB 2.0",
 }
 
@@ -120,7 +121,8 @@ class Bookmark(Struct, frozen=True, array_like=True):
 class Records:
     """A cursor over a capture's packets. It needs each chunk only until it is no longer `ready`."""
 
-    def __init__(self, start: Bookmark, rule: int = COUNTING_RULE) -> None:
+    def __init__(self, start: Bookmark, rule: int = COUNTING_RULE, *, mirror: bool = False) -> None:
+        self._mirror = mirror
         self._trusting = rule <= TRUSTING_RULE
         self._trust = self._usual_trust = int(Trust.ALL if self._trusting else Trust.NONE)
         self._chunk = _NOTHING
@@ -197,6 +199,7 @@ class Records:
             details,
             *window.views,
             self._trust,
+            self._mirror,
         )
         judged, self._trust = self._trust == Trust.FIRST and self.at == start, self._usual_trust
         self._needed = size if stop == _SHORT and self.at < len(self.data) else 1

@@ -29,10 +29,6 @@ class Mark(NamedTuple):
     time_us: int
 
     @property
-    def order(self) -> tuple[int, int]:
-        return self.rank, self.time_us
-
-    @property
     def record(self) -> tuple[int, int, int]:
         """What is the same in every capture that has this very record."""
         return self.rank, self.content, self.time_us
@@ -55,13 +51,11 @@ class Sample(Struct, frozen=True, array_like=True, gc=False):
             return False
         if self.marks is None:
             return None
-        if MARK.pack(*mark)[:8] in self.marks and any(
-            mark.record == m.record for m in read_marks(self.marks)
-        ):
+        marks = self.marks
+        if MARK.pack(*mark)[:8] in marks and any(mark.record == one.record for one in read_marks(marks)):
             return True
-        return (
-            False if self.is_complete or mark.order < MARK.unpack_from(self.marks, -MARK.size)[::3] else None
-        )
+        is_below = self.is_complete or mark[::3] < MARK.unpack_from(marks, -MARK.size)[::3]
+        return False if is_below else None
 
 
 class Query(Struct, frozen=True):

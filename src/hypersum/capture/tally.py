@@ -8,6 +8,14 @@ from hypersum.capture.census import HourCount, Span
 from hypersum.capture.window import HourKeys
 from hypersum.matrix.cells import count_keys
 from hypersum.matrix.keys import Section, reason_text
+from hypersum.native import _loops
+
+
+def _columns(total: HourCount, part: HourKeys) -> list[int]:
+    """Return the last five fields of an hour's count, with more packets."""
+    before = total.opens, total.accepts, total.rows_print, total.taps_print, total.destinations_print
+    more = (_loops.table_prints(section, keys) for section, keys in part.keys.items())
+    return [sum(filter(None, terms)) % 2**64 for terms in zip(before, *more, strict=True)]
 
 
 class Tally:
@@ -34,6 +42,7 @@ class Tally:
             (total.span or Span()).then(part.span),
             total.dropped + part.dropped,
             total.merged + part.merged,
+            *(_columns(total, part) if part.is_noted else ()),
         )
         runs = self._windows[hour]
         start = runs.pop()[0] if runs and runs[-1][1] >= part.window else part.window

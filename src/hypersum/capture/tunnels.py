@@ -1,7 +1,9 @@
 """Mirror tunnels, which carry a copy of some link's traffic to a collector.
 
-Only the outermost IP header counts, so a capture taken at the collector has the tunnel's two ends
-for addresses. That is right by the rule and useless to an analyst, so it is said aloud.
+Only the outermost IP header counts, so a capture taken at the collector has the tunnel's two ends for
+addresses, and that is said aloud. A tap that is declared a *mirror* is counted inside one tunnel header
+(`native/walk_mirror.h`). The setting changes no packet's identity, hour or mark, so nothing counts twice for
+it. Each receipt records it, and every later reading follows the receipt.
 """
 
 from collections.abc import Mapping
@@ -18,8 +20,13 @@ def tunnel_notice(tunnelled: Mapping[str, int], packets: int, fragments: int = 0
     packets = max(packets - fragments, sum(tunnelled.values()))  # A file's may be of several days.
     for kind, inside in tunnelled.items():
         if 2 * inside > packets:
+            remedy = (
+                "capture on an interface that ends the tunnel"
+                if kind in ("TZSP", "HP ERM")
+                else "give --mirror to `hypersum tap add` or `build`, or capture where the tunnel has ended"
+            )
             return (
                 f"{100 * inside // packets}% of its packets are {kind}, so their addresses are the tunnel's "
-                "and not those of the mirrored traffic: capture on an interface that ends the tunnel"
+                f"and not those of the mirrored traffic: {remedy}"
             )
     return None

@@ -2,7 +2,7 @@
 
 import struct
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +16,7 @@ from hypersum.matrix.cells import Words
 from hypersum.matrix.keys import Section
 
 SECTIONS = (Section.UNADDRESSED, Section.SRC4, Section.SRC6)
+NOTES = 2  # The words that follow a noted key.
 UNTIMED = -1  # The second, and the hour, of packets that come before the file's first timestamp.
 MARK_FIELDS = np.dtype([("rank", "<u4"), ("content", "<u4"), ("number", "<u4"), ("time_us", "<u8")])
 
@@ -44,6 +45,16 @@ class HourKeys:
     @property
     def epoch_hour(self) -> int:
         return self.first_s // 3600
+
+    @property
+    def is_noted(self) -> bool:
+        return all(keys.shape[1] > section.words for section, keys in self.keys.items())
+
+    def dated(self, second: int) -> "HourKeys":
+        """Return untimed packets as those of this second. Their notes are changed in place."""
+        for keys in self.keys.values() if self.is_noted else ():
+            keys[:, -NOTES] |= np.uint64(second // 60 % 1440)
+        return replace(self, first_s=second, last_s=second)
 
 
 class Position(Struct, frozen=True, array_like=True):
@@ -102,7 +113,7 @@ class Window:
         *,
         noted: bool = False,
     ) -> None:
-        """A `noted` key has a further word, with the packet's service above 32 bits for its wire length."""
+        """A `noted` key has two further words, which `native/walk_notes.h` describes."""
         # The walk's `Filled`: the keys in each of SECTIONS, the runs, a Position, `noted`, each kind of
         # tunnel's packets, and the later fragments.
         position = [after.latest_s, after.packets, *np.frombuffer(after.identity, "<i8"), after.summed]
@@ -111,13 +122,10 @@ class Window:
         # A run is consecutive packets of one second: that second, its start in each section, Sums, a Span,
         # and the `dropped` and `merged` of an HourCount.
         self.runs = np.empty((room, 12), np.int64)
-        self._fill_next([np.empty((room, section.words + noted), np.uint64) for section in SECTIONS])
+        self._fill_next([np.empty((room, section.words + NOTES * noted), np.uint64) for section in SECTIONS])
 
-    def clear(self, *, keep_keys: bool = False) -> None:
-        """Keep only the latest second, which an untimed packet would take, and if asked, the keys' views."""
-        if keep_keys:
-            used = zip(self.buffers, self.filled.tolist(), strict=False)
-            self._fill_next([np.empty_like(keys) if size else keys for keys, size in used])
+    def clear(self) -> None:
+        """Keep only the latest second, which an untimed packet would take."""
         self.filled[:4] = self.filled[10:] = 0
 
     def _fill_next(self, buffers: list[Words]) -> None:
@@ -162,21 +170,33 @@ class Window:
         sizes = self.filled.tolist()
         return {section: self.buffers[section][: sizes[section]] for section in SECTIONS if sizes[section]}
 
+    def take_keys(self) -> dict[Section, Words]:
+        """The same, to keep. A buffer that is mostly full is given away, and the window gets another."""
+        keys, buffers = self.keys(), [*self.buffers]
+        for section, own in keys.items():
+            if 2 * len(own) > len(buffers[section]):
+                buffers[section] = np.empty_like(buffers[section])
+            else:
+                keys[section] = own.copy()
+        self._fill_next(buffers)
+        return keys
+
     def run_lengths(self, section: Section) -> npt.NDArray[np.int64]:
         return np.diff(self.runs[: self.filled[3], 1 + section], append=self.filled[section])
 
-    def by_hour(self, index: int) -> Iterator[HourKeys]:
-        """The packets of a window that has some, in order of hour."""
+    def by_hour(self, index: int, *, keep_keys: bool) -> Iterator[HourKeys]:
+        """The packets of a window that has some, in order of hour. It must then be cleared."""
+        keys = self.take_keys() if keep_keys else self.keys()
         first_s, last_s = int(self.seconds.min()), int(self.seconds.max())
         sums, spans = self.runs[: self.filled[3], 4:7].view(np.uint64), self.runs[: self.filled[3], 7:10]
         remarks = self.runs[: self.filled[3], 10:]
         if first_s // 3600 == last_s // 3600:
             [span] = _joined(spans, [0])
             total = Sums(*sums.sum(axis=0).tolist())
-            yield HourKeys(index, first_s, last_s, self.keys(), total, span, *remarks.sum(axis=0).tolist())
+            yield HourKeys(index, first_s, last_s, keys, total, span, *remarks.sum(axis=0).tolist())
             return
 
-        seconds, hours, keys = self.seconds, self.seconds // 3600, self.keys()
+        seconds, hours = self.seconds, self.seconds // 3600
         lengths = {section: self.run_lengths(section) for section in keys}
         if (hours[1:] < hours[:-1]).any():
             # NumPy sorts narrow integers by radix, so a clock that jumps at every packet costs little.

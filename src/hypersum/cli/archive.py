@@ -41,18 +41,24 @@ def archive(
         bool,
         typer.Option("--choose", help="Give a day's readers the life in --store ARCHIVE#LIFE from now on."),
     ] = False,
+    withdraw: Annotated[
+        bool, typer.Option("--withdraw", help="Refuse the readers of --store ARCHIVE a day that is wrong.")
+    ] = False,
     as_json: Json = False,
 ) -> None:
     """Copy published days off the site, or take them back. --store reads an archive by itself."""
-    if (to is not None) + (source is not None) + choose != 1 or (
+    if (to is not None) + (source is not None) + choose + withdraw != 1 or (
         to is None and (check or expire_here or age_rule)
     ):
         raise HypersumError(
-            "give either --to, --from or --choose. --check, --expire-here and --age-rule go only with --to"
+            "give either --to, --from, --choose or --withdraw. "
+            "--check, --expire-here and --age-rule go only with --to"
         )
     if to is not None:
         from hypersum.archive.reporting import copy_and_report
+        from hypersum.matrix.cells import reuse_memory
 
+        reuse_memory()
         outcomes = copy_and_report(
             connect(store), days, to, check=check, expire_here=expire_here, age_rule_days=age_rule or 0
         )
@@ -60,7 +66,7 @@ def archive(
     elif source is not None:
         _take_back(days, store, source, as_json=as_json)
     else:
-        _choose(days, store, as_json=as_json)
+        (_choose if choose else _withdraw)(days, store, as_json=as_json)
 
 
 def _take_back(days: str, store: Store, source: str, *, as_json: bool) -> None:
@@ -93,6 +99,21 @@ def _choose(day: str, store: Store, *, as_json: bool) -> None:
     print(f"{entry.day} version {entry.version}: readers now get {place.life_text(entry)}")
 
 
+def _withdraw(day: str, store: Store, *, as_json: bool) -> None:
+    from hypersum.archive.choosing import withdraw
+    from hypersum.archive.reading import Archive, is_archive
+    from hypersum.archive.runs import Outcome
+    from hypersum.periods import parse_day
+
+    if not is_archive(store):
+        raise HypersumError(f"{store} is no archive: give --store ARCHIVE, or see `hypersum retract`")
+    entries = withdraw(place := Archive(store), day := parse_day(day))
+    if as_json:
+        return print_json(Outcome(day, set_aside=[entry.life for entry in entries]))
+    lives = " or ".join(map(place.life_text, entries))
+    print(f"{day} is withdrawn. Nothing is deleted, and --choose brings it back from {lives}")
+
+
 def _tell(outcomes: Iterable["Outcome"], *, copies: bool, as_json: bool) -> None:
     failed, unchanged, elsewhere = 0, 0, list[str]()
     for outcome in outcomes:
@@ -102,6 +123,8 @@ def _tell(outcomes: Iterable["Outcome"], *, copies: bool, as_json: bool) -> None
         done += ["took back caveats that the cluster had forgotten"] * outcome.took_caveats
         done += [f"checked {size_text(outcome.checked_bytes)}"] * bool(outcome.checked_bytes)
         done += ["expired from the cluster"] * bool(outcome.expired and done)
+        done += ["thinned, so it no longer has hours and minutes"] * outcome.thinned
+        done += ["deleted from the archive, as `keep_archived_days` asks"] * outcome.removed
         done += [f"set aside the deleted life {life}" for life in outcome.set_aside]
         done += [f"stays in the cluster, since {outcome.stays}"] * bool(outcome.stays)
         failed += bool(outcome.error)

@@ -226,6 +226,7 @@ def wait(
 ) -> None:
     """Return when nodes are in service, so that the next one can be restarted."""
     from hypersum.client.health import wait_for_nodes
+    from hypersum.client.machines import nodes_named
     from hypersum.client.zones import wait_until_may_stop
     from hypersum.protocol import api
 
@@ -237,7 +238,8 @@ def wait(
             return note(f"Zone {may_stop} may be stopped now.")
         with suppress(Unavailable):
             members = cluster.call(api.NODES_ONLY, patience_s=POLL_S).roster.members
-            for node in sorted(set(nodes or ()) - {member.id for member in members}):
+            nodes = nodes_named(nodes or (), members)
+            for node in sorted(set(nodes) - {member.id for member in members}):
                 note(
                     f"No node {node} has joined yet. If one should have, spell it as `hypersum status` does."
                 )
@@ -248,14 +250,19 @@ def wait(
 
 
 def drain(
-    nodes: Annotated[list[str], typer.Argument(metavar="NODE...", help="Ids, as `hypersum status` shows.")],
+    nodes: Annotated[
+        list[str], typer.Argument(metavar="NODE...", help="Ids, or a machine with several disks.")
+    ],
     store: Store,
     timeout: Annotated[float, typer.Option(min=0, help="Seconds to wait.")] = 86400,
 ) -> None:
     """Move nodes' copies to other nodes, and return when they can be switched off."""
     from hypersum.client import draining
+    from hypersum.client.machines import nodes_named
+    from hypersum.protocol import api
 
     with connect(store) as cluster:
+        nodes = nodes_named(nodes, cluster.call(api.NODES_ONLY).roster.members)
         draining.drain(cluster, nodes, timeout, note)
 
 
@@ -325,7 +332,7 @@ def restore(
         print_json(days)
     else:
         rows = [(day.day, day.receipts, day.packets, day.version) for day in days]
-        print_table(("day", "captures", "packets", "version"), rows)
+        print_table(("day", "receipts", "packets", "version"), rows)
 
 
 def register(app: typer.Typer) -> None:

@@ -16,11 +16,12 @@ from hypersum.errors import HypersumError
 from hypersum.paths import is_dir
 
 if TYPE_CHECKING:
-    from hypersum.analysis.caveats import Caveat
+    from hypersum.analysis.reader.caveats import Caveat
     from hypersum.client.cluster import Cluster
 
 STORE_VARIABLE = "HYPERSUM_STORE"
 EMPTY_AND_INCOMPLETE = 3  # An exit status: see `found_nothing`.
+YOUNG_OBJECTS = 100_000  # Between collections. With Python's 700, they take a tenth of a command's start.
 
 Store = Annotated[
     Path,

@@ -14,7 +14,7 @@ from hypersum.cli.generate import parse_count
 from hypersum.periods import HOURS, parse_day
 
 if TYPE_CHECKING:
-    from hypersum.analysis.view import View
+    from hypersum.analysis.reader.view import View
 
 
 @contextmanager
@@ -30,8 +30,8 @@ def _step(text: str) -> Iterator[None]:
 
 
 def _run(folder: Path, packets: int, nodes: int) -> None:
-    from hypersum.analysis.selection import Selection
-    from hypersum.analysis.view import View
+    from hypersum.analysis.reader.view import View
+    from hypersum.analysis.shared.selection import Selection
     from hypersum.client.cluster import Cluster
     from hypersum.deploy import local
     from hypersum.generate.check import compare_cells
@@ -69,7 +69,7 @@ def _show_scanner(view: "View") -> None:
     from msgspec.structs import astuple
 
     from hypersum.analysis.query.top import top
-    from hypersum.analysis.selection import Selection
+    from hypersum.analysis.shared.selection import Selection
 
     (day,), totals = view.selection.days, view.totals()
     print(f"{day} has {totals.packets:,} packets in {totals.cells:,} cells. Its widest sources are:\n")

@@ -1,6 +1,7 @@
-"""Commands that read the kept captures: drill and packets."""
+"""Commands that look more closely than the hour or the link: drill, minutes and packets."""
 
-from typing import Annotated, Literal
+from itertools import chain
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
@@ -13,9 +14,20 @@ from hypersum.cli.common import (
     print_columns,
     print_json_list,
 )
-from hypersum.cli.selection import SUM_OPTIONS, Choice, LabelFiles, open_labels, selects
+from hypersum.cli.selection import (
+    CELL_OPTIONS,
+    SUM_OPTIONS,
+    Choice,
+    LabelFiles,
+    announce,
+    open_labels,
+    selects,
+)
 from hypersum.errors import NotFound
 from hypersum.paths import is_file
+
+if TYPE_CHECKING:
+    from hypersum.analysis.reader.view import View
 
 Protocols = Annotated[
     list[str] | None,
@@ -26,10 +38,15 @@ Ports = Annotated[
 ]
 From = Annotated[str | None, typer.Option("--from", metavar="TIME", help="As in 14:03, or DAYT14:03:07.5.")]
 To = Annotated[str | None, typer.Option("--to", metavar="TIME", help="Only packets before this time.")]
+Sort = Annotated[
+    Literal["packets", "bytes", "opens", "accepts", "time"] | None,
+    typer.Option(help="Put the largest of these first, or the earliest."),
+]
+First = Annotated[int | None, typer.Option("-n", metavar="N", help="Only the first N rows.")]
 
 
 def register(app: typer.Typer) -> None:
-    for command in (drill, packets):
+    for command in (drill, minutes, packets):
         app.command()(command)
 
 
@@ -42,8 +59,8 @@ def drill(
             metavar="FIELD,...", help="Of src, dst, service, sport, dport, proto, tap, hour and minute."
         ),
     ],
-    sort: Annotated[Literal["packets", "bytes"], typer.Option(help="What the largest rows are.")] = "packets",
-    n: Annotated[int | None, typer.Option("-n", metavar="N", help="Only the N largest rows.")] = None,
+    sort: Sort = None,
+    n: First = None,
     proto: Protocols = None,
     port: Ports = None,
     start: From = None,
@@ -51,13 +68,16 @@ def drill(
     labels: LabelFiles = None,
     as_json: Json = False,
 ) -> None:
-    """Count the kept captures again, by address, port, protocol, tap or time."""
+    """Add packets up by address, service, port, protocol, tap or time."""
     from hypersum.analysis.kept import drill as drilling
     from hypersum.analysis.kept.conditions import Conditions
 
-    fields, names, view = drilling.parse_fields(by), open_labels(labels), choice.open()
-    conditions = Conditions.parse(view.asked.days, proto=proto, port=port, start=start, end=end)
-    with drilling.drill(view, fields, conditions, sort, n) as found:
+    def conditions_of(view: "View") -> Conditions:
+        return Conditions.parse(view.asked.days, proto=proto, port=port, start=start, end=end)
+
+    fields, names = drilling.parse_fields(by), open_labels(labels)
+    view = choice.open(prepare=lambda view: drilling.prepared(view, fields, conditions_of(view), sort))
+    with drilling.drill(view, fields, conditions_of(view), sort, n) as found:
         batches = (names.added_to_columns(columns) for columns in found.batches)
         if as_json:
             return print_json_list(map(drilling.as_rows, batches))
@@ -69,7 +89,45 @@ def drill(
     if not found.count:
         found_nothing()
     if n and n < found.count:
-        note(f"the largest {n:,} of {found.count:,} rows, which have {found.packets:,} packets in all")
+        which = "first" if sort == "time" else "largest"
+        note(f"the {which} {n:,} of {found.count:,} rows, which have {found.packets:,} packets in all")
+
+
+@selects(
+    without=(*(name for name in CELL_OPTIONS if name not in ("dst", "not_dst", "rollup_dst")),), waits=True
+)
+def minutes(
+    view: "View",
+    by: Annotated[
+        list[str] | None,
+        typer.Option(metavar="tap|dst", help="A row for each of these too. May be repeated."),
+    ] = None,
+    sort: Sort = "time",
+    n: First = None,
+    start: From = None,
+    end: To = None,
+    labels: LabelFiles = None,
+    as_json: Json = False,
+) -> None:
+    """Give each minute's packets, bytes, opens and accepts, of some taps or destinations."""
+    from hypersum.analysis.kept.conditions import Conditions
+    from hypersum.analysis.kept.drill import as_rows
+    from hypersum.analysis.query import minutes as stored
+    from hypersum.analysis.reader.caveats import Caveat
+
+    def tell(lack: str) -> None:
+        announce(Caveat(lack.partition(" ")[0], "quiet_minutes", lack))
+
+    names, named = stored.names_of(by or ()), open_labels(labels)
+    conditions = Conditions.parse(view.asked.days, start=start, end=end)
+    batches = map(named.added_to_columns, stored.minutes(view, names, conditions, tell, sort or "time", n))
+    if as_json:
+        return print_json_list(map(as_rows, batches))
+    first = next(batches, None)
+    for columns in chain([first or {name: [] for name in names}], batches):
+        print_columns(list(columns), list(columns.values()))
+    if not first:
+        found_nothing()
 
 
 @selects(without=SUM_OPTIONS)
@@ -87,11 +145,10 @@ def packets(
     from hypersum.analysis.export.pcap import packet_file
     from hypersum.analysis.kept.conditions import Conditions
     from hypersum.analysis.kept.packets import write_packets
-    from hypersum.analysis.kept.reading import all_taps
 
     view = choice.open()
     conditions = Conditions.parse(view.asked.days, proto=proto, port=port, start=start, end=end)
-    with noting(path := output_path(out), view.notes()), packet_file(path, all_taps(view)) as file:
+    with noting(path := output_path(out), view.notes()), packet_file(path, view.store) as file:
         found = write_packets(view, file, conditions)
         if found.missing and path and is_file(path) and path.stat().st_size:
             raise NotFound(

@@ -10,10 +10,9 @@ import typer
 from hypersum.cli.common import Json, found_nothing, note, output_path, print_json
 from hypersum.cli.selection import ByService, Group, GroupDst, GroupSrc, WithBytes, selects
 from hypersum.errors import HypersumError
-from hypersum.paths import exists
 
 if TYPE_CHECKING:
-    from hypersum.analysis.view import View
+    from hypersum.analysis.reader.view import View
 
 Format = StrEnum("Format", "csv parquet mtx grb d4m")
 
@@ -41,6 +40,13 @@ def export(
     group_dst: GroupDst = None,
     with_bytes: WithBytes = False,
     by_service: ByService = False,
+    table: Annotated[
+        bool, typer.Option("--table", help="A row for each link, service, tap and hour, with every column.")
+    ] = False,
+    minutes: Annotated[
+        Literal["tap", "dst"] | None,
+        typer.Option(help="A row for each minute of a tap, or of a destination."),
+    ] = None,
 ) -> None:
     """Write the selected cells for other tools."""
     from hypersum.analysis.export import files as export
@@ -58,6 +64,10 @@ def export(
         ):  # The others come with their caveats.
             found_nothing()
 
+    if (table or minutes) and (each or with_bytes or by_service or group or group_src or group_dst):
+        raise HypersumError(
+            "--table and --minutes give every column: drop --each, --bytes, --by-service and --group"
+        )
     if group or group_src or group_dst:
         from hypersum.analysis.export.groups import export_groups
         from hypersum.analysis.query.groups import Grouped
@@ -71,9 +81,12 @@ def export(
         from hypersum.analysis.export.anonymize import read_key
 
         key = read_key(anonymize)
-        if path and exists(path) and path.samefile(anonymize):
-            raise HypersumError(f"{out} is the key: write to another file")
-    if rest := export.export(
+    if table or minutes:
+        from hypersum.analysis.export.table import Table, export_table
+
+        if not export_table(Table(view, minutes=minutes, key=key), kind, path, on_lack=note):
+            on_empty()
+    elif rest := export.export(
         view, kind, path, key=key, each=each, with_bytes=with_bytes, by_service=by_service, on_empty=on_empty
     ):
         note(f"{kind} holds only IPv4: the IPv6 and unaddressed cells are in {rest}")
@@ -87,7 +100,7 @@ def anonymize(
     """Print what some prefixes become in an anonymised export. Only --json shows the real ones too."""
     from hypersum.analysis.export.anonymize import anonymized_prefixes, read_key
     from hypersum.analysis.lists.reader import entries
-    from hypersum.analysis.notation import address_text, prefixes
+    from hypersum.analysis.shared.notation import address_text, prefixes
 
     key = read_key(key_file)
     real = list(dict.fromkeys(prefix for entry in entries(listed, files=True) for prefix in prefixes(*entry)))

@@ -5,6 +5,7 @@ import os
 import shlex
 import signal
 import sys
+from contextlib import suppress
 from functools import cache, partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
@@ -24,6 +25,7 @@ from hypersum.cli.common import (
 from hypersum.cli.reading import print_cells
 from hypersum.cli.selection import (
     CELL_OPTIONS,
+    ROLLING_OPTIONS,
     SET_OPTIONS,
     SUM_OPTIONS,
     Choice,
@@ -36,13 +38,16 @@ from hypersum.cli.selection import (
     print_lack_of_bytes,
     print_rows,
     selects,
+    tell_of_unread_bytes,
 )
+from hypersum.errors import NotFound
 from hypersum.paths import exists, real_path
 
 if TYPE_CHECKING:
+    from hypersum.analysis.hunt.alerts import Channel
     from hypersum.analysis.hunt.follow import Search
     from hypersum.analysis.hunt.site_files import SiteFiles
-    from hypersum.analysis.view import View
+    from hypersum.analysis.reader.view import View
 
 _SET = "ADDRESS|PREFIX|@FILE"
 Home = Annotated[
@@ -77,6 +82,7 @@ def host(
     if with_bytes:
         view.in_bytes()
     found = profile(view, address, n, each)
+    tell_of_unread_bytes(view, are_read=found.total.sent_bytes is not None, are_asked=with_bytes)
     if as_json:
         print_json(names.added_to(found))
         return
@@ -90,7 +96,7 @@ def host(
     for title, peers in (("top destinations", found.top_destinations), ("top sources", found.top_sources)):
         if peers:
             print()
-            print_rows(peers, (title, "packets"), names, as_json=False)
+            print_rows(peers, (title, view.selection.column), names, as_json=False)
     if not (found.total.sent or found.total.received):
         found_nothing()
 
@@ -114,6 +120,7 @@ def diff(
     """List the links whose packets differ between two days, in order of source."""
     from hypersum.analysis.query import listing
     from hypersum.analysis.query.diff import changes, largest_changes, open_against, unlike_sides
+    from hypersum.analysis.reader.records import counted
 
     if against is None and against_hour is None and against_version is None:
         raise typer.BadParameter("give --against, --against-hour or --against-version")
@@ -121,17 +128,17 @@ def diff(
     other = open_against(view, days, hours, against_version, announced)
     for caveat in unlike_sides(view, other):
         announce(caveat)
-    columns, names = ("packets", "against", "change"), open_labels(labels)
+    columns, names = (view.selection.column, "against", "change"), open_labels(labels)
     if n is None:
         batches = listing.compared(changes(view, other, new=new, gone=gone))
         print_cells(batches, view, columns, names, as_json=as_json)
         return
     largest, matched = largest_changes(view, other, n, new=new, gone=gone)
     note(f"the largest {len(largest):,} of {matched:,} links that differ")
-    print_rows(largest, ("src", "dst", *columns), names, as_json=as_json)
+    print_rows(counted(largest, view.selection.column), ("src", "dst", *columns), names, as_json=as_json)
 
 
-@selects(without=SUM_OPTIONS)
+@selects(without=ROLLING_OPTIONS)
 def seen(
     choice: Choice,
     links: Annotated[
@@ -147,10 +154,11 @@ def seen(
     as_json: Json = False,
 ) -> None:
     """Give the first and last hour of each address or prefix in --either, or else in --src or --dst."""
-    from hypersum.analysis.addresses import ends_of
     from hypersum.analysis.lists.reader import entries
     from hypersum.analysis.query.seen import End
     from hypersum.analysis.query.seen import seen as search
+    from hypersum.analysis.reader.records import counted
+    from hypersum.analysis.shared.addresses import ends_of
 
     ends: dict[str, list[End]] = {"either": ["src", "dst"], "src": ["src"], "dst": ["dst"]}
     if not (option := next((name for name in ends if getattr(choice, name)), None)):
@@ -166,10 +174,12 @@ def seen(
         return print_rows(
             [row for batch in rows for row in batch], Contact.__struct_fields__, names, as_json=False
         )
-    batches = search(view, listed, ends[option], unseen=as_json)
+    batches = (
+        counted(own, view.selection.column) for own in search(view, listed, ends[option], unseen=as_json)
+    )
     if not as_json:
         found = [sighting for batch in batches for sighting in batch]
-        print_rows(found, ("address", "first", "last", "packets", "peers"), names, as_json=False)
+        print_rows(found, ("address", "first", "last", view.selection.column, "peers"), names, as_json=False)
         note(f"{len(found):,} of the {sum(len(firsts) for firsts, _ in listed):,} listed were seen")
         return
     print_json_list(names.added_to(batch) if names else batch for batch in batches)
@@ -194,17 +204,26 @@ def hunt(
         str | None,
         typer.Option(metavar="URL", envvar="HYPERSUM_WEBHOOK", help="--follow also posts them here."),
     ] = None,
+    webhook_header: Annotated[
+        list[str] | None,
+        typer.Option(metavar="'NAME: VALUE'|@FILE", help="A header for --webhook, such as its password."),
+    ] = None,
+    notify: Annotated[
+        list[str] | None,
+        typer.Option(metavar="URL|@FILE", help="--follow also tells this chat, mailbox or syslog."),
+    ] = None,
     state: Annotated[Path | None, typer.Option(metavar="FILE", help="Where --follow remembers them.")] = None,
     labels: LabelFiles = None,
     as_json: Json = False,
 ) -> None:
-    """Find what is new: scans, floods, transfers, beacons, changes, quiet taps and contacts with a feed."""
+    """Find what is new: scans, floods, guessing, transfers, beacons, services, silences and contacts."""
     from hypersum.analysis.hunt import search
-    from hypersum.analysis.hunt.glance import Lookout
     from hypersum.analysis.hunt.site_files import SiteFiles
 
-    if not follow and (state or (webhook and webhook != os.environ.get("HYPERSUM_WEBHOOK"))):
-        raise typer.BadParameter("--webhook and --state go with --follow")
+    if not follow and (state or notify or (webhook and webhook != os.environ.get("HYPERSUM_WEBHOOK"))):
+        raise typer.BadParameter("--webhook, --notify and --state go with --follow")
+    if webhook_header and not (follow and webhook):
+        raise typer.BadParameter("--webhook-header goes with --follow and --webhook")
     if not follow and not choice.days:
         raise typer.BadParameter("give a DAY, or --follow")
     choice = dataclasses.replace(choice, exclude=[*(choice.exclude or ()), *(ignore or ())])
@@ -214,7 +233,7 @@ def hunt(
     named = any(word.startswith("--store") for word in sys.argv)
     ending = f" --store {shlex.quote(str(choice.store))}" if named else ""
     days, names = search.parse_baseline(baseline), open_labels(labels)
-    once, files, lookout = cache(note), SiteFiles(home, known, watch, note), Lookout()
+    once, files = cache(note), SiteFiles(home, known, watch, note)
     look = partial(search.hunt, baseline_days=days, recurring=everything, narrowed=options)
 
     def findings(view: "View", is_glance: bool = False) -> list[dict[str, Any]]:
@@ -223,7 +242,6 @@ def hunt(
                 view,
                 site=files.site,
                 most=search.MAX_FOLLOWED,
-                lookout=lookout,
                 is_glance=is_glance,
                 on_note=once,
                 on_lack=once,
@@ -235,6 +253,8 @@ def hunt(
         return list(names.added_to([replace(each, command=each.command + ending) for each in found]))
 
     if follow:
+        from hypersum.analysis.hunt.alerts import Webhook, services
+
         taps = [word for tap in choice.tap or () for word in ("--tap", tap)]
         identity = [str(real_path(choice.store)), choice.days, choice.hour, options + taps, days, webhook]
         identity += [watch] if watch else []  # A snapshot that was hunted without it is hunted again.
@@ -243,10 +263,13 @@ def hunt(
             findings,
             files,
             state or _state_file(identity, [home, known and str(known), everything]),
-            webhook,
+            Webhook(webhook, webhook_header or ()) if webhook else None,
+            services(notify or ()),
         )
         return
     view = choice.open(narrow=lambda whole, taps: search.of_taps(whole, taps, days))
+    with suppress(NotFound):  # It is then hunted by its links, and a note says why.
+        view = view.completed(may_move=True)
     if not (listed := findings(view)):
         found_nothing(as_json=as_json)
     (print_json if as_json else _print_findings)(listed)
@@ -255,7 +278,7 @@ def hunt(
 
 
 def _print_findings(findings: list[dict[str, Any]]) -> None:
-    from hypersum.analysis.times import hours_text
+    from hypersum.analysis.shared.times import hours_text
 
     for rank, found in enumerate(findings, 1):
         again = ", as on earlier days" if found["recurring"] else ""
@@ -269,10 +292,14 @@ def _print_findings(findings: list[dict[str, Any]]) -> None:
             )
         )
         print("  ", printable(found["why"] + peer))
+        facts = [f"from {found['start'][11:16]}"] if found["start"] else []
+        when = "in its busiest minute" if found["start"] else "on average over its hours"
+        facts += [f"{found['rate']:,g} packets a second {when}"] if found["rate"] else []
         if found["sent_bytes"] is not None:
-            sizes = f"{found['sent_bytes']:,} bytes and received {found['received_bytes']:,}"
-            services = ", ".join(found["services"]) or "-"
-            print(f"   in those hours it sent {sizes}; its busiest services that day: {services}")
+            facts.append(f"sent {found['sent_bytes']:,} bytes and received {found['received_bytes']:,}")
+        facts += (f"{name}: {', '.join(found[name])}" for name in ("services", "taps") if found[name])
+        if facts:
+            print("  ", printable("; ".join(facts)))
         print("  ", printable(found["command"]))
 
 
@@ -293,9 +320,16 @@ def _state_file(identity: object, more: object) -> Path:
     return path
 
 
-def _follow(choice: Choice, findings: "Search", files: "SiteFiles", state: Path, webhook: str | None) -> None:
-    from hypersum.analysis.hunt.follow import Follower, Webhook
-    from hypersum.analysis.store import open_source
+def _follow(
+    choice: Choice,
+    findings: "Search",
+    files: "SiteFiles",
+    state: Path,
+    webhook: "Channel | None",
+    services: "list[Channel]",
+) -> None:
+    from hypersum.analysis.hunt.follow import Follower
+    from hypersum.analysis.reader.store import open_source
 
     if choice.version is not None:
         raise typer.BadParameter("--follow reads the newest snapshots: drop --version")
@@ -307,7 +341,8 @@ def _follow(choice: Choice, findings: "Search", files: "SiteFiles", state: Path,
         selection if fixed else replace(selection, days=()),
         findings,
         state,
-        webhook=Webhook(webhook) if webhook else None,
+        webhook=webhook,
+        services=services,
         on_finding=print_json,
         on_note=note,
         edition=lambda: files.current().edition,
@@ -320,14 +355,20 @@ def _follow(choice: Choice, findings: "Search", files: "SiteFiles", state: Path,
 @selects(without=CELL_OPTIONS)
 def taps(view: "View", as_json: Json = False) -> None:
     """Show each tap's packets by hour, its writers, its gaps, its overlaps and its clock skew."""
-    from hypersum.analysis.caveats import spans_text
     from hypersum.analysis.query.taps import taps as report
+    from hypersum.analysis.reader.caveats import spans_text
     from hypersum.capture.tunnels import tunnel_notice
+    from hypersum.cli.operating import print_watchers
+    from hypersum.client.cluster import Cluster
+    from hypersum.protocol.api import ListTaps
 
     reports = report(view)
     for tap in reports:
         if notice := tunnel_notice(tap.tunnelled, sum(tap.hours), tap.fragments):
             note(f"{tap.tap}: {notice}")
+        if 0 < tap.mirror_packets < sum(tap.hours):
+            share = f"{tap.mirror_packets:,} of its {sum(tap.hours):,} packets"
+            note(f"{tap.tap}: only {share} of {tap.day} were counted with --mirror")
     if as_json:
         print_json(reports)
         return
@@ -341,3 +382,5 @@ def taps(view: "View", as_json: Json = False) -> None:
     print_table(
         ("day", "tap", *map(str, hours)), ((r.day, r.tap, *(r.hours[h] for h in hours)) for r in reports)
     )
+    if isinstance(view.source, Cluster):
+        print_watchers(view.source.call(ListTaps()))

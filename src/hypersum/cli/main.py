@@ -24,17 +24,19 @@ COMMANDS = {
     "making": "build send publish rebuild",
     "reading": "days manifest verify query top stats",
     "hunting": "host diff seen hunt taps",
-    "drilling": "drill packets",
+    "drilling": "drill minutes packets",
+    "graphing": "rates ask",
     "export": "export anonymize",
     "console": "console",
     "status": "status health usage",
+    "retract": "retract",
     "operating": "delete salvage discard tap token",
     "archive": "archive",
     "cluster": "cluster",
     "node": "node",
 }
 # Their commands have scratch, an unfinished file or nodes, which only unwinding removes.
-UNWINDING = "demo", "reading", "hunting", "drilling", "export", "console"
+UNWINDING = "demo", "reading", "hunting", "drilling", "graphing", "export", "console"
 
 
 class _Command(TyperCommand):

@@ -1,18 +1,21 @@
 """`build`, `send`, `publish` and `rebuild`."""
 
+import gc
 import math
 import signal
 import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import msgspec
 import typer
 
 from hypersum.cli.common import (
+    YOUNG_OBJECTS,
     Day,
     DayOrRange,
     Json,
@@ -50,6 +53,27 @@ Writers = Annotated[
         "and is 1 at first.",
     ),
 ]
+# It counts a mirror's real hosts, and not its tunnel's two ends. It is off since a site's own tunnels look
+# the same. Give it for a tap that is fed through a tunnel: see journal/mirrors.md.
+Mirror = Annotated[
+    bool | None,
+    typer.Option(
+        "--mirror/--no-mirror",
+        help="Count each tap's packets inside their VXLAN, Geneve, GRE or ERSPAN tunnel. It is remembered, "
+        "and changes nothing that has been counted.",
+    ),
+]
+# The open day then survives the loss of the cluster's site. It is off since it needs a home archive, and
+# room at the tap until the next archive run. Give it wherever there are both: see journal/tap-ledger.md.
+UntilArchived = Annotated[
+    bool,
+    typer.Option(
+        "--until-archived",
+        help="Remove a sent file only once its day is in the home archive, or the disk runs short of room.",
+    ),
+]
+# It counts files that really saw the same packets. It is off since a copy that is sent by mistake would then
+# count twice. Give it when a refused file is an observation of its own: see journal/counting-records.md.
 Separate = Annotated[
     bool,
     typer.Option(
@@ -76,11 +100,16 @@ def build(
     out: Annotated[Path, typer.Option(metavar="FOLDER", help="Where the matrices go.")],
     jobs: Annotated[int | None, typer.Option(min=1, help="Cores to use. The default is all.")] = None,
     tap: Tap = None,
+    # One bad file then holds up no day. It is off since the days lack that file's packets. Give it once the
+    # refusals have been read, and their files can't be mended: see journal/analysis-layout.md.
     skip_refused: Annotated[
         bool, typer.Option("--skip-refused", help="Publish without the files that can't be read.")
     ] = False,
     separate: Separate = False,
     writers: Writers = None,
+    mirror: Mirror = None,
+    # It saves about 30% of the time. It is off since bytes, services and minutes are then missing. Give it
+    # if only the matrices of packets are wanted: see journal/one-pile.md.
     packets_only: Annotated[
         bool, typer.Option("--packets-only", help="Save the time and room of bytes and services.")
     ] = False,
@@ -101,6 +130,7 @@ def build(
         skip_refused=skip_refused,
         separate=separate,
         writers=writers,
+        mirror=mirror,
         packets_only=packets_only,
         on_file=_warn,
     )
@@ -136,15 +166,20 @@ def send(
     watch: Annotated[
         bool, typer.Option("--watch", help="Follow folders that tcpdump rotates into, and sign days off.")
     ] = False,
+    # The tap's disk then doesn't fill. It is off since it deletes the user's own files. Give it for a folder
+    # that is only a spool: see journal/tap-rules.md.
     remove_sent: Annotated[
         bool,
         typer.Option("--remove-sent", help="Remove acknowledged files. --watch keeps each writer's latest."),
     ] = False,
+    until_archived: UntilArchived = False,
     take_over: Annotated[
         bool, typer.Option("--take-over", help="Keep no more files for other clusters' stopped watchers.")
     ] = False,
     separate: Separate = False,
     jobs: Annotated[int, typer.Option(min=1, max=256, help="The most files to send at once.")] = 8,
+    # It leaves a link room for other traffic. It is off since a backlog then takes longer. Give it on an
+    # uplink that is shared: see journal/fast-taps.md.
     max_mbit: Annotated[
         int | None, typer.Option(metavar="N", min=1, max=10**6, help="The most megabits to send in a second.")
     ] = None,
@@ -152,6 +187,8 @@ def send(
     as_json: Json = False,
 ) -> None:
     """Send captures to a cluster. Sending one again never counts it twice."""
+    if not watch:  # A watcher runs for months, and cycles may hold its buffers.
+        gc.set_threshold(YOUNG_OBJECTS)
     from hypersum.tap import run, sending
     from hypersum.tap.sender import Sender
 
@@ -163,32 +200,31 @@ def send(
     days = [parse_day(day) for day in done or ()]
     if watch and (days or not paths):
         raise HypersumError("--watch takes folders, and no --done: it signs each day off by itself")
-    sender = Sender(
-        connect(store, timeout_s),
-        tap,
-        jobs,
-        timeout_s,
-        on_file=report,
-        on_note=note,
-        skips_unfit=watch,
-        separate=separate,
-    )
-    if max_mbit:
-        sender.cluster.limit_uploads(max_mbit)
+    if until_archived and not remove_sent:
+        raise HypersumError("--until-archived says when --remove-sent removes a file: give both")
+    removal: dict[str, Any] = {"remove_sent": remove_sent, "until_archived": until_archived}
+
+    def new_sender() -> Sender:
+        cluster = connect(store, timeout_s)
+        if max_mbit:
+            cluster.limit_uploads(max_mbit)
+        return Sender(cluster, tap, jobs, timeout_s, report, note, skips_unfit=watch, separate=separate)
+
     if take_over:
-        run.take_over(sender, paths or [])
+        run.take_over(new_sender(), paths or [])
     if watch and paths:
         from hypersum.cli.unblocked import unblocked_output
+        from hypersum.tap import client_file
         from hypersum.tap.watch import Watcher
 
-        watcher = Watcher(sender, paths, remove_sent=remove_sent, client_file=store)
         naming = f"as the tap {tap}" if tap else "each as the tap that its folder is named for"
+        greeting = f"Watching {', '.join(map(str, paths))}. Packets are sent as they are written, {naming}."
         with unblocked_output():
-            return watcher.run(
-                f"Watching {', '.join(map(str, paths))}. Packets are sent as they are written, {naming}."
-            )
+            watcher = partial(Watcher, folders=paths, client_file=store, **removal)
+            return client_file.watch(store, new_sender, watcher, greeting)
+    sender = new_sender()
     with _progress_bar() as (start, sender.on_bytes), _finishing(sender.pipes):
-        result = sending.send(sender, paths or [], done=days, remove_sent=remove_sent, on_start=start)
+        result = sending.send(sender, paths or [], done=days, on_start=start, **removal)
     if len(result.acks) > 1:
         new_packets = sum(ack.new_packets for ack in result.acks)
         note(f"{count_text(len(result.acks), 'file')} acknowledged, {new_packets:,} new packets")
@@ -245,8 +281,8 @@ def rebuild(day: Day, store: Store, timeout_s: Timeout = 3600, as_json: Json = F
 
 
 def _print_publication(cluster: "Cluster", status: "DayStatus", as_json: bool) -> None:
-    from hypersum.analysis.caveats import caveats
-    from hypersum.analysis.selection import Selection
+    from hypersum.analysis.reader.caveats import caveats
+    from hypersum.analysis.shared.selection import Selection
 
     if status.unsigned_taps:
         note(f"{status.day} is not signed off by {', '.join(status.unsigned_taps)}")
@@ -275,7 +311,12 @@ def _warn(result: "Ack | HypersumError") -> None:
     if result.cut_short:
         left = f", and {result.left_over:,} bytes are left over" if result.left_over else ""
         note(f"{result.file}: cut short: its {result.packets:,} whole packets are counted{left}")
-    if result.tunnelled:
+    if days := ", ".join(result.other_mirror):
+        note(
+            f"{result.file}: it stays counted with the other setting of --mirror. To change that, "
+            f"delete {days} and give all the files again"
+        )
+    elif result.tunnelled:
         from hypersum.capture.tunnels import tunnel_notice
 
         if notice := tunnel_notice(result.tunnelled, result.packets, result.fragments):

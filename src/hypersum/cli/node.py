@@ -9,10 +9,15 @@ import typer
 from hypersum.cli.common import AlsoNamed, count_text, note
 from hypersum.errors import Denied, HypersumError
 
+# Between collections. With Python's 700, passes over a day of appends take an eighth of a coordinator's time.
+COORDINATORS_YOUNG_OBJECTS = 20_000
+
 
 def node(
     config: Annotated[Path, typer.Option(help="The cluster.toml that every node shares.")],
-    folder: Annotated[Path, typer.Option("--dir", help="Where this node keeps its data.")],
+    folders: Annotated[
+        list[Path], typer.Option("--dir", help="Where it keeps its data. Give one for each of several disks.")
+    ],
     address: Annotated[str, typer.Option(help="HOST:PORT at which other nodes and clients reach it.")],
     node_id: Annotated[str | None, typer.Option("--id", help="Its name. The default is its address.")] = None,
     zone: Annotated[str, typer.Option(help="Machines of one zone may all fail together.")] = "default",
@@ -28,26 +33,34 @@ def node(
         typer.Option(help="The host to listen on, if not that of --address. The last counts."),
     ] = None,
     also_named: AlsoNamed = None,
+    catalog_dir: Annotated[
+        Path | None, typer.Option(help="Where a control machine with several disks keeps the catalog.")
+    ] = None,
+    # It lets one disk stand in for several. It is off since a folder whose disk isn't mounted would then pass
+    # for that disk. Give it only in a trial: see journal/many-disks.md.
+    shared_disk: Annotated[
+        bool, typer.Option("--shared-disk", help="For a trial: take each --dir for a disk, even on one.")
+    ] = False,
+    part: Annotated[str, typer.Option(hidden=True)] = "",  # ROLE:PLACE, from the service that starts it.
     check: Annotated[
         bool, typer.Option("--check", help="Only check its files and options. It may be running meanwhile.")
     ] = False,
 ) -> None:
-    """Run one node in the foreground."""
+    """Run a node in the foreground, or one for each of a machine's disks."""
     import gc
     import resource
 
     import uvloop
+    from msgspec.structs import replace
 
-    from hypersum.analysis.requests import run_job
+    from hypersum.deploy import disks
     from hypersum.deploy.addresses import member_at
     from hypersum.deploy.cores import usable_cores
     from hypersum.deploy.service import notify_ready
-    from hypersum.matrix.cells import reuse_memory
+    from hypersum.node.seat import seat_of
     from hypersum.protocol.config import ClusterConfig, host_of, load
     from hypersum.server import logs
-    from hypersum.server.front import Front
-    from hypersum.server.node import Node
-    from hypersum.server.routes import Routes
+    from hypersum.store.room import volume_of
 
     cluster = load(config, ClusterConfig)
     host = (listen[-1] if listen else host_of(address)).strip("[]")
@@ -56,21 +69,43 @@ def node(
         cluster, address, listen=host, node_id=node_id, zone=zone, cores=cores, machine=machine or ""
     )
 
+    parts = disks.parts_of(cluster, me, folders, catalog_dir) if folders[1:] or catalog_dir else []
     if check:
         from hypersum.deploy.setup import check_files
 
         check_files(cluster, config.parent, me, also_named or ())
         role = "control node" if me.control else "worker"
-        return note(f"{config}: sound, for {role} {me.id} with {count_text(cores, 'core')}")
+        note(f"{config}: sound, for {role} {me.id} with {count_text(cores, 'core')}")
+        for one in parts:
+            note(f"{one.folder}: node {one.id} at {one.address}, with {count_text(one.cores, 'core')}")
+        return None
 
     os.umask(0o077)  # Captures are private, and the machine's other users have no token.
-    logs.configure()
+    folder, (role, _, place) = folders[0], part.partition(":")
+    logs.configure(**{"disk": str(folder)} if part else {})
+    if parts:
+        words = ["--config", str(config), "--zone", zone, "--listen", host, "--machine", me.machine]
+        words += ["--shared-disk"] * shared_disk
+        return disks.serve(parts, words + [f"--also-named={name}" for name in also_named or ()])
+    if part:
+        disks.keep_place(folder, int(place))
+
+    from hypersum.analysis.jobs.requests import run_job
+    from hypersum.matrix.cells import reuse_memory
+    from hypersum.server.front import Front
+    from hypersum.server.node import Node
+    from hypersum.server.routes import Routes
+
     reuse_memory()
     # A coordinator has a connection from every sender, which passes the usual soft limit.
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    volume = volume_of(folder, me.machine) if part and not shared_disk else ""
+    me = replace(me, seat=seat_of(folder), role=role, volume=volume)
     node = (Front if cores > 1 else Node)(cluster, config.parent, folder, me, also_named=also_named or ())
     node.run_job = run_job
     gc.freeze()
+    if me.control:
+        gc.set_threshold(COORDINATORS_YOUNG_OBJECTS)
     if isinstance(node, Front):
         node.fork()
     try:

@@ -3,7 +3,7 @@
 import re
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 from msgspec.structs import astuple
@@ -23,12 +23,15 @@ from hypersum.cli.common import (
     size_text,
     time_text,
 )
-from hypersum.cli.making import Writers
+from hypersum.cli.making import Mirror, Writers
 from hypersum.errors import HypersumError, NotFound
 from hypersum.paths import is_dir
 from hypersum.periods import DAY_S, parse_day
 
 SALVAGE_PATIENCE_S = 600.0
+
+if TYPE_CHECKING:
+    from hypersum.protocol.api import Tap
 
 Taps = Annotated[list[str], typer.Argument(metavar="NAME...")]
 Name = Annotated[str, typer.Argument(metavar="NAME")]
@@ -36,6 +39,7 @@ Name = Annotated[str, typer.Argument(metavar="NAME")]
 
 class Role(StrEnum):
     tap = "tap"
+    ask = "ask"
     read = "read"
     admin = "admin"
 
@@ -52,6 +56,7 @@ def add_taps(
         ),
     ] = None,
     writers: Writers = None,
+    mirror: Mirror = None,
 ) -> None:
     """Have days wait for these taps. A day is published as soon as all of them have signed it off."""
     from hypersum.protocol import api
@@ -59,7 +64,7 @@ def add_taps(
     if paths := [name for name in names if "/" in name]:
         raise HypersumError(f"{paths[0]}: give a tap's name, which has no slash, and not its folder")
     silence_s = None if silence is None else _parse_silence(silence)
-    connect(store).call(api.SetTap(names[0], True, tuple(names[1:]), silence_s, writers))
+    connect(store).call(api.SetTap(names[0], True, tuple(names[1:]), silence_s, writers, mirror))
 
 
 def _seconds(text: str) -> int | None:
@@ -81,19 +86,34 @@ def retire_taps(names: Taps, store: Store) -> None:
 
 
 def list_taps(store: Store, as_json: Json = False) -> None:
-    """Show the taps, and when each was last heard."""
+    """Show the taps and their watchers, and when each was last heard."""
     from hypersum.protocol import api
 
     taps = connect(store).call(api.ListTaps())
     if as_json:
         return print_json(taps)
-    rows = [(t.name, t.listed, time_text(t.last_heard_s), t.silence_s or None, t.writers or 1) for t in taps]
-    print_table(["tap", "listed", "last heard", "silence (s)", "writers"], rows)
+    rows = [
+        (t.name, t.listed, time_text(t.last_heard_s), t.silence_s or None, t.writers or 1, bool(t.mirror))
+        for t in taps
+    ]
+    print_table(["tap", "listed", "last heard", "silence (s)", "writers", "mirror"], rows)
+    print_watchers(taps)
+
+
+def print_watchers(taps: "list[Tap]") -> None:
+    """Add a table of the taps' watchers, if any has reported."""
+    if rows := [
+        (tap.name, w.host, w.release, time_text(w.heard_s), w.unsent_bytes, time_text(w.token_expires_s or 0))
+        for tap in taps
+        for w in tap.watchers
+    ]:
+        print()
+        print_table(["tap", "watcher", "release", "reported", "unsent bytes", "token expires"], rows)
 
 
 def create_token(
     name: Name,
-    role: Annotated[Role, typer.Option(help="What it allows: sending, reading, or everything.")],
+    role: Annotated[Role, typer.Option(help="Sending; logged questions without captures; reading; or all.")],
     store: Store,
     tap: Annotated[str | None, typer.Option(metavar="NAME", help="Let it send as this tap only.")] = None,
     out: Annotated[
@@ -175,7 +195,7 @@ def delete(
                 f"{store} is a folder, which deletes only whole days: leave out --captures and --give-up"
             )
         return _delete_from_folder(day, store, dry_run=dry_run, yes=yes, as_json=as_json)
-    from hypersum.analysis.threads import each
+    from hypersum.analysis.shared.threads import each
     from hypersum.protocol import api
 
     cluster = connect(store)
@@ -194,8 +214,9 @@ def delete(
     sizes = [
         "" if gone.unmeasured_days else f" ({size_text(n)})" for n in (gone.capture_bytes, gone.matrix_bytes)
     ]
+    verb, receipts = "would delete" if dry_run else "deleted", count_text(gone.captures, "receipt")
     print(
-        f"{day}: {'would delete' if dry_run else 'deleted'} {count_text(gone.captures, 'capture')}{sizes[0]}"
+        f"{day}: {verb} the captures of {receipts}{sizes[0]}"
         + ("" if captures else f" and the matrices{sizes[1]}")
         + (", of a size that no audit has measured yet" if gone.unmeasured_days else "")
     )
@@ -220,9 +241,9 @@ def _delete_from_folder(text: str, folder: Path, *, dry_run: bool, yes: bool, as
         raise NotFound(f"{folder} has no captures of {text}: see `hypersum days`")
     if as_json:
         return print_json({"captures": sum(days.values())})
-    for day, files in days.items():
+    for day, receipts in days.items():
         verb = "would delete" if dry_run else "deleted"
-        print(f"{day}: {verb} the matrices and the receipts of {count_text(files, 'capture')}")
+        print(f"{day}: {verb} the matrices and {count_text(receipts, 'receipt')}")
 
 
 def salvage(day: Day, store: Store, as_json: Json = False) -> None:
@@ -230,7 +251,8 @@ def salvage(day: Day, store: Store, as_json: Json = False) -> None:
     from hypersum.protocol import api
 
     day = parse_day(day)
-    result = connect(store).call(api.Salvage(day), busy_s=SALVAGE_PATIENCE_S)
+    receipts = (cluster := connect(store)).call(api.GetDay(day)).receipts
+    result = cluster.call(api.Salvage(day, receipts=receipts), busy_s=SALVAGE_PATIENCE_S)
     if as_json:
         return print_json(result)
     if lost := [astuple(one)[:4] for one in result.left_out if one.lost]:
@@ -246,14 +268,13 @@ def salvage(day: Day, store: Store, as_json: Json = False) -> None:
             f"Also left out: up to {one.packets:,} packets of {one.tap}/{one.file} (receipt {one.receipt}), "
             "which count with a lost file that it overlaps. It is sound, and --give-up would delete it."
         )
+    included = count_text(result.included, "receipt")
     if result.version:
-        note(f"{day} stays at version {result.version}, which has its first {result.included:,} files.")
+        note(f"{day} stays at version {result.version}, which has its first {included}.")
     elif not result.left_out:
         note(f"No packet of {day} is lost: run `hypersum publish {day}`.")
     elif result.included:
-        note(
-            f"{day} is incomplete, and is not published. --so-far reads its other {result.included:,} files."
-        )
+        note(f"{day} is incomplete, and is not published. --so-far reads its other {included}.")
     if result.left_out:
         note(
             f"Have the taps send these again. `hypersum delete {day} --give-up` ends the wait too, "

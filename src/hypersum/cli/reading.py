@@ -1,5 +1,6 @@
 """Commands that report what a store holds: days, manifest, verify, query, top and stats."""
 
+import json
 import sys
 from enum import StrEnum
 from itertools import chain, islice
@@ -25,29 +26,32 @@ from hypersum.cli.common import (
 from hypersum.cli.selection import (
     CELL_OPTIONS,
     ByService,
+    ByTap,
     Group,
     GroupDst,
     GroupSrc,
     LabelFiles,
     Length,
     WithBytes,
+    WithOpens,
     announce,
     open_labels,
     print_lack_of_bytes,
     print_rows,
     selects,
+    tell_of_unread_bytes,
 )
 from hypersum.errors import Corrupt, HypersumError
 
 if TYPE_CHECKING:
     from collections.abc import Iterable, Sequence
 
-    from hypersum.analysis.labels import Labels
     from hypersum.analysis.query.distributions import Distribution
     from hypersum.analysis.query.groups import Grouped
     from hypersum.analysis.query.listing import Batch
     from hypersum.analysis.query.stats import Report
-    from hypersum.analysis.view import View
+    from hypersum.analysis.reader.labels import Labels
+    from hypersum.analysis.reader.view import View
 
 
 class By(StrEnum):
@@ -59,6 +63,12 @@ class By(StrEnum):
     SRC_BYTES = "src-bytes"
     DST_BYTES = "dst-bytes"
     LINK_BYTES = "link-bytes"
+    SRC_OPENS = "src-opens"
+    DST_OPENS = "dst-opens"
+    LINK_OPENS = "link-opens"
+    SRC_ACCEPTS = "src-accepts"
+    DST_ACCEPTS = "dst-accepts"
+    LINK_ACCEPTS = "link-accepts"
 
 
 def register(app: typer.Typer) -> None:
@@ -69,7 +79,7 @@ def register(app: typer.Typer) -> None:
 def days(store: Store, as_json: Json = False) -> None:
     """List the published days."""
     from hypersum.analysis.query.days import caveats_of_days
-    from hypersum.analysis.store import open_source
+    from hypersum.analysis.reader.store import open_source
 
     source = open_source(store)
     published = source.days()
@@ -100,6 +110,8 @@ def manifest(view: "View", as_json: Json = False) -> None:
         rows = [astuple(hour) for hour in shown.hours]
         headers = ("hour", "packets", "cells", "unaddressed")
         print_table(headers, [*rows, ("day", shown.packets, shown.cells, shown.unaddressed)])
+        if shown.lacks:
+            note(f"{day} has no {', '.join(shown.lacks)}")
 
 
 @selects(without=("hour", *CELL_OPTIONS))
@@ -116,7 +128,7 @@ def verify(
         report = check(view, day, deep=deep)
         problems += report.problems
         if view.selection.taps:
-            note(f"{day}: the published tiles were not read: verify the day without --tap for those")
+            note(f"{day}: the published links were not read: verify the day without --tap for those")
         if report.expired:
             note(f"{day}: {report.expired:,} captures are no longer kept, and were not counted again")
         if as_json:
@@ -151,30 +163,39 @@ def query(
     group_src: GroupSrc = None,
     group_dst: GroupDst = None,
     with_bytes: WithBytes = False,
+    with_opens: WithOpens = False,
     by_service: ByService = False,
+    by_tap: ByTap = False,
     labels: LabelFiles = None,
     as_json: Json = False,
 ) -> None:
     """Print the selected cells, in order of source and then destination."""
-    from hypersum.analysis.columns import names_of, sized
     from hypersum.analysis.query import listing
+    from hypersum.analysis.reader.columns import listed, names_of
+    from hypersum.analysis.reader.table import tap_names
 
     if group or group_src or group_dst:
         from hypersum.analysis.query.groups import Grouped
 
-        if with_bytes or by_service:
-            raise HypersumError("groups are listed with packets alone: use `top --by link-bytes --group`")
+        if with_bytes or with_opens or by_service or by_tap:
+            raise HypersumError("groups are listed with one sum: choose it with --count, as in --count bytes")
         grouped = Grouped.of(view, group, group_src, group_dst)
         return _print_grouped(grouped, limit, open_labels(labels), as_json=as_json)
-    chunks = sized(view, with_bytes=with_bytes, by_service=by_service)
-    chunks = chunks if limit is None else listing.first(chunks, limit)
-    names = names_of(with_bytes=with_bytes, by_service=by_service)
-    print_cells(listing.counted(chunks), view, names, open_labels(labels), as_json=as_json)
+    names = names_of(
+        view.selection.column,
+        with_bytes=with_bytes,
+        with_opens=with_opens,
+        by_service=by_service,
+        by_tap=by_tap,
+    )
+    chunks = listed(view, names) if limit is None else listing.first(listed(view, names), limit)
+    taps = [json.dumps(name) if as_json else printable(name) for name in tap_names(view)] if by_tap else []
+    print_cells(listing.counted(chunks, names, taps), view, names, open_labels(labels), as_json=as_json)
 
 
 def _print_grouped(grouped: "Grouped", limit: int | None, labels: "Labels", *, as_json: bool) -> None:
     """A long table comes in parts, each with its own widths."""
-    fields = "src", "dst", "packets"
+    fields = "src", "dst", grouped.view.selection.column
     cells = islice(chain.from_iterable(zip(*batch, strict=True) for batch in grouped.batches()), limit)
     batches = iter(lambda: [dict(zip(fields, cell, strict=True)) for cell in islice(cells, 100_000)], [])
     if as_json:
@@ -215,8 +236,8 @@ def top(
     """Rank sources, destinations or links."""
     from hypersum.analysis.query.top import top as rank
 
-    unit = {By.LINKS: "packets", By.LINK_BYTES: "bytes"}.get(by)
-    headers = ("src", "dst", unit) if unit else ("address", by.value)
+    name = by.value.replace("links", "link-packets").replace("packets", view.selection.column)
+    headers = ("src", "dst", name.removeprefix("link-")) if "link" in name else ("address", name)
     names = open_labels(labels)
     if group or group_src or group_dst:
         from hypersum.analysis.query.groups import Grouped
@@ -248,7 +269,7 @@ def stats(
 ) -> None:
     """Print the Graph Challenge's nine quantities, and the wire bytes, over addressed packets."""
     from hypersum.analysis.query import stats as measures
-    from hypersum.analysis.times import period_text
+    from hypersum.analysis.shared.times import period_text
 
     if tsv and (as_json or degrees or with_bytes):
         raise HypersumError("stats.tsv has a fixed form: use --tsv without --json, --degrees and --bytes")
@@ -268,7 +289,10 @@ def stats(
         found = Grouped.of(view, group, group_src, group_dst).reports(list(parts.values()))
     else:
         found = measures.reports(list(parts.values()), zones, degrees=degrees, with_bytes=not tsv)
+    tell_of_unread_bytes(view, are_read=tsv or all(one.has_bytes for one in found), are_asked=with_bytes)
     names = [period_text(day, hour) for day, hour in parts]
+    if (column := view.selection.column) != "packets":
+        note(f"the quantities that name packets count {column}")
     if tsv:
         print(measures.tsv(dict(zip(names, found, strict=True))), end="")
     elif as_json and each:

@@ -8,11 +8,12 @@ import sys
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
 
 from hypersum.cli.common import (
+    YOUNG_OBJECTS,
     Store,
     connect,
     found_nothing,
@@ -22,22 +23,24 @@ from hypersum.cli.common import (
     told_caveats,
     told_lacks,
 )
+from hypersum.cli.inputs import require_inputs_kept
+from hypersum.errors import NotFound
 from hypersum.paths import is_file
 
 if TYPE_CHECKING:
-    from hypersum.analysis.caveats import Caveat
-    from hypersum.analysis.labels import Labels
-    from hypersum.analysis.selection import Selection
-    from hypersum.analysis.view import View
+    from hypersum.analysis.reader.caveats import Caveat
+    from hypersum.analysis.reader.labels import Labels
+    from hypersum.analysis.reader.view import View
+    from hypersum.analysis.shared.selection import Selection
 
 Command = Callable[..., None]
-SUM_OPTIONS = ("rollup", "rollup_src", "rollup_dst", "min_packets", "service")
+ROLLING_OPTIONS = ("rollup", "rollup_src", "rollup_dst", "min_packets")
+SUM_OPTIONS = (*ROLLING_OPTIONS, "service", "count")
 SET_OPTIONS = ("src", "dst", "either", "exclude", "not_src", "not_dst")
 CELL_OPTIONS = (*SET_OPTIONS, *SUM_OPTIONS)
 DAYS_HELP = (
     "YYYY-MM-DD in UTC, today or yesterday; DAY..DAY; DAYT22..DAYT01; 7d; 36h; or several with commas."
 )
-YOUNG_OBJECTS = 100_000  # Between collections. With Python's 700, they take a tenth of a command's start.
 Length = Annotated[int, typer.Option("-n", metavar="N", help="How many to list.")]
 WithBytes = Annotated[
     bool, typer.Option("--bytes", help="Give wire bytes too, and wait for them if need be.")
@@ -45,6 +48,12 @@ WithBytes = Annotated[
 ByService = Annotated[
     bool, typer.Option("--by-service", help="A row for each service of a link, with bytes.")
 ]
+WithOpens = Annotated[
+    bool, typer.Option("--opens", help="Give the packets that open and accept connections too.")
+]
+ByTap = Annotated[bool, typer.Option("--by-tap", help="A row for each tap of a link, with bytes.")]
+# With one of these a command reads the table, so it waits for a snapshot that has it.
+_WAITING_OPTIONS = "with_bytes", "with_opens", "by_service", "by_tap", "table", "minutes"
 LabelFiles = Annotated[
     list[Path] | None,
     typer.Option(
@@ -98,20 +107,23 @@ class Choice:
     service: Annotated[
         str | None, typer.Option(metavar="PROTO/PORT", help="Only this service, as in tcp/445 or icmp.")
     ] = None
+    count: Annotated[
+        Literal["packets", "bytes", "opens", "accepts"], typer.Option(help="What each cell counts.")
+    ] = "packets"
     tap: Annotated[
         list[str] | None,
-        typer.Option(metavar="NAME", help="Only this tap, while its captures are kept. May be repeated."),
+        typer.Option(metavar="NAME", help="Only this tap. May be repeated."),
     ] = None
     so_far: Annotated[bool, typer.Option("--so-far", help="Read the newest snapshot.")] = False
     version: Annotated[int | None, typer.Option(metavar="N", help="Read an older publication.")] = None
     skip_missing: Annotated[
         bool, typer.Option("--skip-missing", help="Pass over days that are missing, and name them.")
     ] = False
-    waits: bool = False  # For bytes and services. It is no option, but follows from the command's own.
+    waits: bool = False  # For the table. It is no option, but follows from the command's own.
 
     def selection(self) -> "Selection":
-        from hypersum.analysis.addresses import Addresses
-        from hypersum.analysis.selection import Selection
+        from hypersum.analysis.shared.addresses import Addresses
+        from hypersum.analysis.shared.selection import Selection
 
         options: dict[str, Any] = vars(self) | {"hour": ",".join(self.hour) if self.hour else None}
         selection = Selection.parse(
@@ -126,26 +138,28 @@ class Choice:
         return selection
 
     def open(
-        self, narrow: "Callable[[View, Sequence[str]], View] | None" = None, *, summed: bool = True
+        self,
+        narrow: "Callable[[View, Sequence[str]], View] | None" = None,
+        *,
+        summed: bool = True,
+        prepare: "Callable[[View], View]" = lambda view: view,
     ) -> "View":
-        """`narrow` stands in for `View.of_taps`."""
+        """`narrow` stands in for `View.of_taps`. `prepare` comes first, and may move to later snapshots."""
         if cluster := connect(self.store) if is_file(self.store) else None:
             cluster.connect_early()  # While NumPy is imported.
         from msgspec.structs import replace
 
-        from hypersum.analysis.store import open_source
-        from hypersum.analysis.view import View, require_summable
+        from hypersum.analysis.reader.store import open_source
+        from hypersum.analysis.reader.view import View, require_summable
         from hypersum.matrix.cells import reuse_memory
 
         selection = self.selection()
         if summed:  # At once, and not when the days have been found.
             require_summable(selection)
         reuse_memory()
-        view = View.open(cluster or open_source(self.store), replace(selection, taps=(), service=None))
-        if self.waits or self.service is not None:
-            replace(selection, of_bytes=True)  # It refuses what no wait would bring.
-            view = view.measured(may_move=True)
-            view = view if self.service is None else view.reading(service=selection.service)
+        view = prepare(View.open(cluster or open_source(self.store), replace(selection, taps=())))
+        if self.waits or selection.taps:
+            view = view.completed(may_move=True, only_expired=not self.waits)
         return announced((narrow or View.of_taps)(view, selection.taps) if selection.taps else view)
 
 
@@ -168,11 +182,11 @@ def announce(caveat: "Caveat") -> None:
 
 
 def selects(
-    *, without: tuple[str, ...] = (), needs_day: bool = True, new_since: bool = False
+    *, without: tuple[str, ...] = (), needs_day: bool = True, new_since: bool = False, waits: bool = False
 ) -> Callable[[Command], Command]:
     """Replace a command's `view` parameter with the shared options, but for those in `without`.
 
-    A command that opens its own view takes `choice` instead.
+    A command that opens its own view takes `choice` instead. One that always reads the table `waits`.
     """
     without += () if new_since else ("new_since",)
     shared = {
@@ -187,10 +201,11 @@ def selects(
         @functools.wraps(command)
         def run(**options: Any) -> None:
             gc.set_threshold(YOUNG_OBJECTS)
-            waits = (
-                options.get("with_bytes") or options.get("by_service") or "-bytes" in options.get("by", "")
-            )
-            choice = Choice(**{name: options.pop(name) for name in shared}, waits=bool(waits))
+            if "out" in options:
+                require_inputs_kept(options)
+            is_ranked = str(options.get("by")).endswith(("-bytes", "-opens", "-accepts"))
+            reads_table = waits or is_ranked or any(map(options.get, _WAITING_OPTIONS))
+            choice = Choice(**{name: options.pop(name) for name in shared}, waits=reads_table)
             try:
                 command(**{"view": choice.open()} if "view" in own else {"choice": choice}, **options)
             finally:
@@ -209,6 +224,18 @@ def selects(
     return decorate
 
 
+def tell_of_unread_bytes(view: "View", *, are_read: bool, are_asked: bool) -> None:
+    """An answer goes without bytes whose table can't be found. Say so, or fail if they were asked for."""
+    if not (are_read or view.lack_of_bytes):
+        text = (
+            "the bytes can't be read, since a part of the table is lost or has just been replaced: "
+            "ask again, or see `hypersum health`"
+        )
+        if are_asked:
+            raise NotFound(text)
+        note(text)
+
+
 def print_lack_of_bytes(view: "View") -> None:
     """Tell a person why a table has no bytes. A program that didn't ask for them just finds nulls."""
     if view.lack_of_bytes and sys.stdout.isatty():
@@ -216,14 +243,14 @@ def print_lack_of_bytes(view: "View") -> None:
 
 
 def open_labels(files: list[Path] | None) -> "Labels":
-    from hypersum.analysis.labels import Labels
+    from hypersum.analysis.reader.labels import Labels
 
     return Labels(path.expanduser() for path in files or ())
 
 
 def print_rows(rows: Sequence[object], headers: Sequence[str], labels: "Labels", *, as_json: bool) -> None:
     """Print structs as JSON, or as a table with a header for each field. Labels take the last columns."""
-    from hypersum.analysis.labels import LABEL_FIELDS
+    from hypersum.analysis.reader.labels import LABEL_FIELDS
 
     records = labels.added_to(rows)
     if as_json:

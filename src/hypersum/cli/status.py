@@ -22,7 +22,7 @@ from hypersum.errors import HypersumError
 from hypersum.periods import parse_day
 
 if TYPE_CHECKING:
-    from hypersum.analysis.caveats import Caveat
+    from hypersum.analysis.reader.caveats import Caveat
     from hypersum.client.progress import Progress
     from hypersum.protocol.api import ClusterStatus, DayStatus
     from hypersum.protocol.copies import DayUsage
@@ -43,7 +43,7 @@ def status(
     as_json: Json = False,
 ) -> None:
     """Show the nodes, and exactly what each day does and does not include so far."""
-    from hypersum.analysis.store import open_source
+    from hypersum.analysis.reader.store import open_source
     from hypersum.client.cluster import Cluster
     from hypersum.client.progress import progress
     from hypersum.client.status import read_status
@@ -72,15 +72,23 @@ def status(
     state = None
     if isinstance(source, Cluster) and cluster and any(known.day == day for known in cluster.days):
         state = source.call(api.GetDay(day))
+    expired = None
+    if isinstance(source, Cluster) and cluster and not (report.receipts or cluster.halted):
+        expired = source.call(api.ListExpired(day)).held
     caveats = _caveats(store, source, {day: report.version} if report.version else {})
     if as_json:
         fields = msgspec.structs.asdict(report) | ({"caveats": caveats} if caveats else {})
+        fields |= {"expired": True} if expired else {}
         if not windows:
             del fields["receipts"]
         return print_json(fields | {"status": state, "roster": cluster.roster if cluster else None})
     if cluster:
         _print_nodes(cluster)
-    _print_progress(report, windows)
+    if expired:
+        fate = ", and been removed there" if expired.is_removed else ": give that as --store to see its files"
+        print(f"{day}: version {expired.last_version} has expired into an archive{fate}")
+    else:
+        _print_progress(report, windows)
     for caveat in caveats:
         print(printable(caveat.text))
     if state:
@@ -117,6 +125,7 @@ def _print_first_close(day: "DayStatus") -> None:
 
 
 def _print_nodes(cluster: "ClusterStatus") -> None:
+    from hypersum.client.machines import disks_text
     from hypersum.client.survival import survival
 
     members, down, survives = cluster.roster.members, cluster.roster.down, survival(cluster)
@@ -125,6 +134,8 @@ def _print_nodes(cluster: "ClusterStatus") -> None:
         f"coordinator {printable(cluster.coordinator)}, term {cluster.term}; "
         f"{survives.data_text()}"
     )
+    if disks := disks_text(members, down):
+        print(disks)
     if survives.control_sharing and survives.machines > 1:
         print(printable(survives.catalog_text()))
     if cluster.halted:
@@ -141,9 +152,11 @@ def _print_nodes(cluster: "ClusterStatus") -> None:
             state = "waiting for etcd" if report.etcd_waiting else "full" if report.full else state
         if len(members) <= NODES_SHOWN or state != "in":
             load = (size_text(report.used_bytes), size_text(report.free_bytes)) if report else (None, None)
-            rows.append((member.id, member.address, member.zone, state, *load, member.machine))
+            folder = (member.seat.folder if member.seat else "") + " (catalog)" * (member.role == "catalog")
+            rows.append((member.id, member.address, member.zone, state, *load, member.machine, folder))
     if rows:
-        print_table(["node", "address", "zone", "state", "used", "free", "machine"], rows)
+        headers = ["node", "address", "zone", "state", "used", "free", "machine", *["disk"] * bool(disks)]
+        print_table(headers, [row[: len(headers)] for row in rows])
     print()
 
 
@@ -202,7 +215,7 @@ def _print_progress(report: "Progress", windows: bool) -> None:
                 *(r.number, r.receipt, r.tap, r.file),
                 "published" if r.published else "included" if r.included else "not yet",
                 r.packets,
-                runs_text((r.packet_range,)) if r.packets else "",
+                runs_text((r.packet_range,)) if r.packets else "only a note" * r.is_note,
                 runs_text(r.windows),
                 " ".join(f"{hour:02}h:{runs_text(runs)}" for hour, runs in r.hours.items()),
                 ", ".join(
@@ -214,6 +227,8 @@ def _print_progress(report: "Progress", windows: bool) -> None:
             for r in report.receipts
         ],
     )
+    if any(r.is_note for r in report.receipts):
+        print("A note has no packets of this day. It tells of its file's drops, or of how far it reaches.")
 
 
 def health(store: Store, as_json: Json = False) -> None:

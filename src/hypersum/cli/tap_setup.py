@@ -8,6 +8,8 @@ from typing import Annotated
 import typer
 
 from hypersum.cli.common import Store, note
+from hypersum.cli.making import UntilArchived
+from hypersum.errors import HypersumError
 from hypersum.paths import absolute
 
 USER, SNAP_BYTES, ROTATE_S, NODE_PORT = "tap", 128, 300, 7400
@@ -31,6 +33,7 @@ def write_units(
         list[int] | None,
         typer.Option(metavar="N", min=1, max=65535, help="A node's port that the client file doesn't name."),
     ] = None,
+    until_archived: UntilArchived = False,
     directory: Annotated[Path, typer.Option("--dir", help="Where to write.")] = Path("/etc/systemd/system"),
 ) -> None:
     """Write the systemd units that record an interface and send its captures."""
@@ -42,9 +45,12 @@ def write_units(
     from hypersum.tap.sender import require_tap_name
 
     require_tap_name(tap := tap_in(folder) if tap is None else tap)
-    ports = tuple(sorted(tap_units.upload_ports(load(store, ClientConfig)).union(port or ())))
+    if (client := load(store, ClientConfig)).tap not in ("", tap):
+        raise HypersumError(f"{store} is for the tap {client.tap!r}, not {tap!r}: give that tap's, or --tap")
+    ports = tuple(sorted(tap_units.upload_ports(client).union(port or ())))
     (recorder := Recorder(interface, absolute(folder), user, ports, snap, rotate)).check()
-    units = tap_units.units(tap, recorder, absolute(store), str(Path(sys.executable).with_name("hypersum")))
+    program = str(Path(sys.executable).with_name("hypersum"))
+    units = tap_units.units(tap, recorder, absolute(store), program, until_archived=until_archived)
     durable.make_folder(directory)
     for name, text in units.items():
         with durable.writing(directory / name, 0o644) as file:

@@ -17,23 +17,37 @@ from hypersum.client.requester import PATIENCE_S, SLOW_SILENCE_S, decode_reply, 
 from hypersum.client.status import read_status
 from hypersum.errors import Busy, HypersumError, NotFound, Stale, Unavailable
 from hypersum.periods import parse_day
+from hypersum.plan.manifest import Manifest
 from hypersum.plan.receipt import VOID, Ack, Parent, Receipt
 from hypersum.plan.stored import Ref, Stored
 from hypersum.protocol import api
 
 if TYPE_CHECKING:  # The code of uploads is imported at the first one, so that no question waits for it.
     from hypersum.client.upload.bodies import Body, FileSource
+    from hypersum.client.upload.driver import Standing, Upload
+    from hypersum.protocol.uploads import Bundled
 
 UPLOAD_PATIENCE_S = 600.0  # For a cluster that answers, but is busy: five times a whole day's backlog.
 PUBLISH_PATIENCE_S = 600.0
 
 
 class Cluster(Reader):
+    """It is no subclass of `Source`, so that a sender doesn't load that. It states the same members."""
+
+    is_cluster, perform = True, None
+
     def __init__(
         self, client_file: Path | str, *, token: str | None = None, patience_s: float = PATIENCE_S
     ) -> None:
         super().__init__(client_file, token=token, patience_s=patience_s)
-        self._usual: dict[str, tuple[list[str], float]] = {}
+        self._usual: dict[str, Standing] = {}
+
+    @property
+    def all_taps(self) -> "Cluster":
+        return self
+
+    def narrowed(self, manifest: Manifest) -> Manifest:
+        return manifest
 
     def days_in(self, text: str, busy_s: float) -> list[str]:
         """Return a day, or those of the range `FIRST..LAST` that have captures, published or not."""
@@ -47,9 +61,19 @@ class Cluster(Reader):
         return days
 
     def whole_blob(self, ref: Ref, checked: Callable[[bytes], bytes]) -> bytes:
-        """Return a day's blob and its checksum, from the first holder whose copy passes `checked`."""
-        fetch = self._asker(f"{api.WHOLE_BLOBS}{ref.blob}", None)
-        return self._read(ref, lambda *attempt: checked(fetch(*attempt)), SLOW_SILENCE_S)
+        """Return a day's blob and its checksum, as a view, from the first holder whose copy is `checked`."""
+        from hypersum.client.net.bulk import read_whole  # It brings NumPy, which a sender needn't wait for.
+
+        def fetch(address: str, signal: Callable[[Sign], None]) -> bytes:
+            path, connected, told_s = api.WHOLE_BLOBS + ref.blob, partial(signal, "connected"), monotonic()
+            for data in self._transport.stream(address, path, None, self._patience_s, connected, read_whole):
+                body = data
+                if monotonic() > told_s + 1:
+                    told_s = monotonic()
+                    signal("receiving")
+            return checked(body)
+
+        return self._read(ref, fetch, SLOW_SILENCE_S)
 
     def put_blob(self, blob: str, data: bytes, place: int) -> Ref:
         """Have a node store a blob in all its copies. Equal numbers for `place` choose the same node."""
@@ -139,26 +163,40 @@ class Cluster(Reader):
     ) -> list[Ack | None]:
         """Try once to send named files of up to `TINY_BYTES` together. `upload` those that get None."""
         from hypersum.client.upload.bundles import send_bundle
+        from hypersum.protocol.uploads import Bundled
+
+        return send_bundle(self._quiet_upload(timeout_s), tap, [Bundled(*file) for file in files])
+
+    def upload_appends(
+        self, tap: str, appends: "Sequence[Bundled]", timeout_s: float, *, separate: bool = False
+    ) -> list[Ack | None]:
+        """The same for the small appends of several followed files, which must fit in one bundle."""
+        from hypersum.client.upload.bundles import send_appends
+
+        return send_appends(self._quiet_upload(timeout_s, separate=separate), tap, appends)
+
+    def _quiet_upload(self, timeout_s: float, *, separate: bool = False) -> "Upload":
         from hypersum.client.upload.driver import Upload
 
-        quiet = (lambda _: None,) * 2
-        upload = Upload(self._transport, self.call, self._usual, self._patience_s, timeout_s, *quiet)
-        return send_bundle(upload, tap, files)
+        options = timeout_s, lambda _: None, lambda _: None, separate
+        return Upload(self._transport, self.call, self._usual, self._patience_s, *options)
 
     def sign_off(self, call: api.SignOff, timeout_s: float) -> None:
         """The node that has just acknowledged a file is connected, and knows who coordinates."""
         via = list(filter(None, [self._transport.link.ended_at]))
+        call = msgspec.structs.replace(call, sender=self._transport.link.marks.sign_off(call.tap))
         self.call(call, busy_s=timeout_s, via=via, final_errors=() if timeout_s else (Busy,))
 
     def publish(self, day: str, timeout_s: float = PUBLISH_PATIENCE_S) -> api.DayStatus:
         """Return once a publication that covers every capture acknowledged so far is readable."""
-        return self._reach(api.Publish(day), timeout_s)
+        return self.reach(api.Publish(day), timeout_s)
 
     def rebuild(self, day: str, timeout_s: float = PUBLISH_PATIENCE_S) -> api.DayStatus:
         """Return once a version counted again from the stored captures is readable."""
-        return self._reach(api.Rebuild(day), timeout_s)
+        return self.reach(api.Rebuild(day), timeout_s)
 
-    def _reach(self, request: api.Publish | api.Rebuild, timeout_s: float) -> api.DayStatus:
+    def reach(self, request: api.MatrixChange[api.Goal], timeout_s: float) -> api.DayStatus:
+        """Make a request, and return once its goal is reached."""
         give_up_s = monotonic() + timeout_s
         goal = self.call(request, patience_s=min(self._patience_s, timeout_s), busy_s=timeout_s)
         cause = "it is still being added up"
@@ -173,7 +211,11 @@ class Cluster(Reader):
                 return status
             if obstacle := goal.obstacle(status):
                 raise HypersumError(obstacle)
-            cause = status.waiting_for or f"{status.included} of {goal.cutoff} captures are added up"
+            cause = status.waiting_for or (
+                f"{status.included} of {goal.cutoff} receipts are added up"
+                if status.included < goal.cutoff
+                else "it is still being added up"
+            )
         raise Unavailable(
             f"{request.day} is not published after {timeout_s:g} s: {cause}. "
             f"The request stands: follow it with `hypersum status {request.day}`"

@@ -11,6 +11,7 @@ from hypersum.client.cluster import Cluster
 from hypersum.client.status import read_status
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
+from hypersum.protocol.placement import without_catalogs
 
 POLL_S = 0.5
 REPORT_S = 30.0
@@ -24,7 +25,8 @@ def drain(cluster: Cluster, nodes: Sequence[str], timeout_s: float, say: Say) ->
     deadline_s, report_s = time.monotonic() + timeout_s, time.monotonic() + REPORT_S
     if len(nodes := list(dict.fromkeys(nodes))) > 1:  # So that none is drained if they are too many.
         status = cluster.call(api.NODES_ONLY)
-        if sum(m.state == "in" and m.id not in nodes for m in status.roster.members) < status.copies:
+        holders = without_catalogs(list(status.roster.members))
+        if sum(m.state == "in" and m.id not in nodes for m in holders) < status.copies:
             raise HypersumError(f"without these nodes too few are left for {status.copies} copies")
     have_run = set[str]()
     while True:

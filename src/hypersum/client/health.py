@@ -8,6 +8,7 @@ from enum import IntEnum
 from msgspec import Struct
 
 from hypersum.client.cluster import Cluster
+from hypersum.client.machines import disk_text, split_silent
 from hypersum.client.status import read_status
 from hypersum.client.survival import Survival, survival
 from hypersum.errors import HypersumError, Unavailable
@@ -21,6 +22,8 @@ LAGGING_TAP_S = 600  # For one that sends its open files.
 FILLING_SHARE = 0.85
 CERTIFICATE_WARNING_DAYS = 21
 CERTIFICATE_CRITICAL_DAYS = 3
+TOKEN_WARNING_S = 7 * 86400
+GAVE_WAY_S = 86400  # For so long after a watcher has removed a file that it was to keep.
 NAMES_SHOWN = 5
 POLL_S = 1.0
 AUDIT_WAIT_S = 8.0
@@ -38,6 +41,7 @@ KINDS = (  # Those of `judge`, each of which has a metric.
     ),
     *("unexplained", "missing-copies", "shared-machine", "lost-node", "catalog", "failing-disk", "hung-disk"),
     *(
+        "lost-disk",
         "empty-disk",
         "mute-node",
         "bad-link",
@@ -48,6 +52,7 @@ KINDS = (  # Those of `judge`, each of which has a metric.
         "unfit-file",
     ),
     *("slow-node", "wrong-clock", "settings", "certificate", "lagging-tap", "silent-tap", "archive"),
+    *("tap-token", "full-spool"),
 )
 
 
@@ -128,6 +133,7 @@ def judge(status: api.ClusterStatus, taps: Sequence[api.Tap], now_s: float) -> l
         *_disks(status),
         *_certificates(status, now_s),
         *_keys(status),
+        *_watchers(taps, now_s),
     ]
     for place, trouble in status.archive_troubles.items():
         reasons.append(Reason(Severity.WARNING, "archive", f"the last `archive` run to {place}: {trouble}"))
@@ -145,6 +151,19 @@ def judge(status: api.ClusterStatus, taps: Sequence[api.Tap], now_s: float) -> l
     return sorted(reasons, key=lambda reason: -reason.level)
 
 
+def _watchers(taps: Sequence[api.Tap], now_s: float) -> Iterator[Reason]:
+    watchers = [(tap.name, one) for tap in taps if tap.listed for one in tap.watchers]
+    ends = ((name, one.token_expires_s) for name, one in watchers)
+    if names := sorted({name for name, end_s in ends if end_s and end_s < now_s + TOKEN_WARNING_S}):
+        message = f"the token of {_some(names)} expires within a week, or has: replace the client file"
+        yield Reason(Severity.WARNING, "tap-token", message)
+    if names := sorted({name for name, one in watchers if now_s - one.gave_way_s < GAVE_WAY_S}):
+        message = (
+            f"{_some(names)} had no room to keep files until they were archived: run `archive`, or add room"
+        )
+        yield Reason(Severity.WARNING, "full-spool", message)
+
+
 def _days(status: api.ClusterStatus) -> Iterator[Reason]:
     if status.halted:
         yield Reason(Severity.CRITICAL, "halted", f"publication and deletion have stopped: {status.halted}")
@@ -153,7 +172,7 @@ def _days(status: api.ClusterStatus) -> Iterator[Reason]:
         ("late-publication", Severity.CRITICAL, [day for day in status.days if day.late and not day.alarm]),
     ):
         for day in days[-NAMES_SHOWN:]:
-            cause = day.waiting_for or f"{day.included} of {day.receipts} captures are added up"
+            cause = day.waiting_for or f"{day.included} of {day.receipts} receipts are added up"
             yield Reason(
                 level, kind, f"{day.day} {'does not add up' if day.alarm else 'is overdue'}: {cause}"
             )
@@ -167,9 +186,7 @@ def _days(status: api.ClusterStatus) -> Iterator[Reason]:
             )
             yield Reason(Severity.WARNING, "unsigned-day", message)
     for day in [day for day in status.days if day.measuring_waits_for][-NAMES_SHOWN:]:
-        text = (
-            f"the bytes and services of {day.day} wait, and so its captures stay: {day.measuring_waits_for}"
-        )
+        text = f"the table of {day.day} waits, and so its captures stay: {day.measuring_waits_for}"
         yield Reason(Severity.WARNING, "late-bytes", text)
     if doubtful := [day.day for day in status.days if day.doubtful]:
         message = f"after a loss of records, {_some(doubtful)} may lack captures: send their files again"
@@ -201,7 +218,8 @@ def _copies(status: api.ClusterStatus) -> Iterator[Reason]:
         yield Reason(
             Severity.CRITICAL, "lost-data", f"data of {_some(rest)} is lost too: see `hypersum usage`"
         )
-    if not (days := [usage.day for usage in status.usage if usage.missing_copies]):
+    days = [usage.day for usage in status.usage if usage.missing_copies]
+    if not (days := days or ["the journal"] * bool(upkeep.repairing_copies)):
         return
     if upkeep.waiting_s is None:
         wait = "none is made again while half of the cluster is silent"
@@ -261,6 +279,10 @@ def _agreement(status: api.ClusterStatus) -> Iterator[Reason]:
 
 
 def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
+    def named(nodes: Sequence[str]) -> str:
+        names = {member.id: disk_text(member) for member in status.roster.members if member.role}
+        return _some([names.get(node, node) for node in nodes])
+
     # Only a drain that has ended shows that a node's copies are elsewhere. Those of one that is "out" or
     # draining are counted by the audits, which say if any is lost.
     lost = [m for m in status.roster.members if m.id in status.roster.down and not m.drained]
@@ -270,13 +292,13 @@ def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
         level = Severity.CRITICAL if len(gone) >= status.copies else Severity.WARNING
         if status.empty_disks:
             message = (
-                f"the folder of {_some(status.empty_disks)} is empty, so it waits and counts as down: "
-                "mount its disk, or if that is lost or replaced, "
+                f"the folder of {named(status.empty_disks)} is empty or unmounted, so it waits and counts as "
+                "down: mount its disk, which no other --dir may share. If that is lost, mount a new one and "
                 "run `hypersum cluster new-disk FOLDER` on its machine"
             )
             yield Reason(level, "empty-disk", message)
         if hung := [m.id for m in lost if m.id in status.reports and status.reports[m.id].hung]:
-            message = f"the disk of {_some(hung)} hangs, so it counts as down: check it, and restart the node"
+            message = f"the disk of {named(hung)} hangs, so it counts as down: check it, and restart the node"
             yield Reason(level, "hung-disk", message)
         if mute := [m.id for m in lost if m.id in status.reports and status.reports[m.id].mute]:
             message = f"{_some(mute)} can call no other node, so it counts as down: check its network"
@@ -287,7 +309,14 @@ def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
                 "as down: run `cluster restore --trust-unsigned` if you trust it, or else `cluster revoke`"
             )
             yield Reason(Severity.CRITICAL, "unproven-loss", message)
-        if silent := [m.id for m in lost if m.id not in (*hung, *mute, *doubted, *status.empty_disks)]:
+        rest = [m for m in lost if m.id not in (*hung, *mute, *doubted, *status.empty_disks)]
+        disks, silent = split_silent(rest, status.roster.members, status.roster.down)
+        if disks:
+            message = (
+                f"{_some(disks)} is down, and its machine is up: replace that disk, or `cluster drain` it"
+            )
+            yield Reason(level, "lost-disk", message)
+        if silent:
             message = f"no heartbeat from {_some(silent)}: start again, or `cluster drain` for good"
             yield Reason(level, "lost-node", message)
     if detoured := [node for node, report in _live_reports(status).items() if report.detoured]:
@@ -305,11 +334,11 @@ def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
         message = f"a process of {_some(stalled)} has stopped answering: restart the node if that lasts"
         yield Reason(Severity.WARNING, "stalled-process", message)
     if failing := [node for node, report in _live_reports(status).items() if report.failing]:
-        message = f"the disk of {_some(failing)} can't be written, so its copies move to others: replace it"
+        message = f"the disk of {named(failing)} can't be written, so its copies move to others: replace it"
         yield Reason(Severity.WARNING, "failing-disk", message)
     if damaged := [node for node, report in _live_reports(status).items() if report.damaged]:
         yield Reason(
-            Severity.WARNING, "damage", f"damaged blobs were found on {_some(damaged)}: check the disks"
+            Severity.WARNING, "damage", f"damaged blobs were found on {named(damaged)}: check the disks"
         )
 
 

@@ -34,6 +34,7 @@ class ReceiptWindows(Struct, frozen=True):
     packet_range: tuple[int, int]  # Half-open. It adds those of these packets that fall in the day.
     append: bool  # It continues an earlier receipt of its file, if only with statistics.
     holes: Runs = ()  # Ranges of `packet_range` that it leaves out, since another file of its tap has them.
+    is_note: bool = False  # It has no packets of the day, and only tells of its file's drops or times.
 
 
 class Progress(Struct, frozen=True):
@@ -148,4 +149,5 @@ def _describe(
         packet_range=(receipt.first, receipt.segment.end),
         append=bool(receipt.segment.parent) or not receipt.segment.end,
         holes=within(receipt.segment.holes, receipt.first, receipt.segment.end),
+        is_note=not receipt.segment.census.hours,
     )

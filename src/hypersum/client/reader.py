@@ -3,8 +3,9 @@
 import random
 import threading
 from collections.abc import Callable
+from concurrent.futures import wait
 from contextlib import suppress
-from functools import lru_cache
+from functools import lru_cache, partial
 from itertools import count
 from math import inf
 from pathlib import Path
@@ -12,10 +13,11 @@ from time import monotonic
 from typing import TypeVar
 from urllib.parse import quote
 
+import msgspec
 from msgspec.structs import replace
 
-from hypersum.client.net.hedged_call import Race, Sign
-from hypersum.client.net.threads import request_threads
+from hypersum.client.net.hedged_call import HANDSHAKE_SILENCE_S, Race, Sign
+from hypersum.client.net.threads import meanwhile, request_threads
 from hypersum.client.requester import PATIENCE_S, ROSTER_PATIENCE_S, Requester
 from hypersum.errors import (
     Corrupt,
@@ -25,14 +27,16 @@ from hypersum.errors import (
     Unavailable,
 )
 from hypersum.plan import records
+from hypersum.plan.archived import is_archived
 from hypersum.plan.manifest import DayInfo, Manifest, Part
 from hypersum.plan.stored import Ref
-from hypersum.protocol import api
+from hypersum.protocol import api, asking
 from hypersum.store.blob_names import SCRATCH
 
 T = TypeVar("T")
 
 JOB_SILENCE_S = 1.0  # A node that works on a job sends padding twice as often.
+ANSWER_S = 660.0
 MANIFESTS_KEPT = 32
 STEADY_S, STEADY_GAP_S = 3.0, 1.0  # A reader is steady once it has sent jobs so long, with no such gap.
 JOBS_AT_ONE_ROOT = 32  # A reader's later ones go round the roots, or one node's core would limit it.
@@ -80,6 +84,7 @@ class Reader(Requester):
             silences=found.silences,
             writers=found.writers,
             measured=found.measured,
+            table=found.table,
         )
 
     def part(self, part: Part) -> bytes:
@@ -135,6 +140,24 @@ class Reader(Requester):
             local_errors=(NotFound, Corrupt, InvariantError),
         )
 
+    def ask(self, question: dict[str, object]) -> bytes:
+        """Have a node of the client file answer a question, and return its JSON. See `protocol.asking`."""
+        body = msgspec.json.encode(question)
+
+        def post(address: str, signal: Callable[[Sign], None]) -> bytes:
+            """The node sends nothing while it works, so an open connection counts as a sign of life."""
+            connected = threading.Event()
+            chunks = self._transport.stream(address, asking.ROUTE, body, ANSWER_S, connected.set)
+            reply = meanwhile(partial(b"".join, chunks))
+            while not wait([reply], HANDSHAKE_SILENCE_S / 2).done:
+                if connected.is_set():
+                    signal("working")
+            return reply.result()
+
+        return Race("the question", post, self._suspects).run(
+            lambda _: self._addresses, silence_s=ANSWER_S, patience_s=self._patience_s
+        )
+
     def roots(self, *, fresh: bool = False) -> api.Roots:
         with self._roots_lock:
             if self._roots is None:
@@ -164,4 +187,4 @@ def _is_sum(tile: Ref) -> bool:
 
 
 def _blob_path(ref: Ref) -> str:
-    return f"/v1/blobs/{quote(ref.blob)}?offset={ref.offset}&size={ref.size}"
+    return f"/v1/blobs/{quote(ref.blob)}?offset={ref.offset}&size={ref.size}" + "&archived" * is_archived(ref)

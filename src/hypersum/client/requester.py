@@ -31,6 +31,7 @@ from hypersum.errors import (
 )
 from hypersum.forks import per_process
 from hypersum.paths import is_dir
+from hypersum.plan.archived import is_archived
 from hypersum.plan.receipt import Receipt
 from hypersum.plan.stored import Ref, Stored
 from hypersum.protocol import api
@@ -217,6 +218,9 @@ class Requester:
         only_up: bool = False,
     ) -> T:
         """A blob that its holders lack may have moved. Only a roster from after that shows that it hasn't."""
+        if is_archived(ref):
+            race = Race(ref.blob, ask, self._suspects)
+            return race.run(lambda _: self._addresses, silence_s=SLOW_SILENCE_S, patience_s=self._patience_s)
         find, patience_s = self._near(ref, any_node, only_up), patience_s or self._patience_s
         missed_s = give_up_s = inf
         while True:

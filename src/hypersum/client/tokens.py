@@ -18,7 +18,7 @@ from hypersum.protocol.tokens import new_secret
 def create(
     cluster: Cluster,
     name: str,
-    role: Literal["tap", "read", "admin"],
+    role: Literal["tap", "ask", "read", "admin"],
     tap: str | None,
     out: Path | None,
     proxies: Sequence[str] = (),
@@ -31,7 +31,7 @@ def create(
             raise HypersumError(f"{out} exists: name a new file")
         Proxies(proxies)  # It refuses a malformed address.
         config = msgspec.structs.replace(
-            cluster.config, token=secret, proxy=tuple(proxies) or cluster.config.proxy
+            cluster.config, token=secret, proxy=tuple(proxies) or cluster.config.proxy, tap=tap or ""
         )
         # First, so that a path that can't be written leaves no token that nobody holds.
         save_secret(out, to_toml(config))

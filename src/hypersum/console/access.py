@@ -11,7 +11,7 @@ from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
 
-from hypersum.analysis.store import open_source
+from hypersum.analysis.reader.store import open_source
 from hypersum.client.cluster import Cluster
 from hypersum.errors import Denied, Unavailable
 from hypersum.periods import parse_day

@@ -5,7 +5,7 @@ from hypersum.errors import HypersumError, NotFound
 
 _PINNED = {"day", "version", "snapshot"}
 _SELECTION = _PINNED | {"hour", "tap", "new_since", "skip_missing", "other_side"}
-_SELECTION |= {"src", "dst", "either", "exclude", "not_src", "not_dst"}
+_SELECTION |= {"src", "dst", "either", "exclude", "not_src", "not_dst", "service", "count"}
 PARAMETERS = {
     "days": set(),
     "filling": {"day"},
@@ -19,8 +19,10 @@ PARAMETERS = {
     "findings": _SELECTION | {"all", "all_hours"},
     "host": _SELECTION | {"address", "n", "each", "all_hours"},
     "seen": _SELECTION | {"links", "n"},
-    "bytes": _SELECTION | {"service", "by", "n", "all_hours"},
+    "bytes": _SELECTION | {"by", "n", "all_hours"},
     "drill": _SELECTION | {"fields", "proto", "port", "from", "to", "sort", "n"},
+    "minutes": _SELECTION - {"src", "either", "exclude", "not_src", "new_since", "service"}
+    | {"by", "sort", "n", "from", "to"},
     "changes": _SELECTION | {"only", "n", *(f"against_{name}" for name in _PINNED)},
 }
 

@@ -3,8 +3,8 @@
 from collections import defaultdict
 from time import monotonic
 
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.capture.holes import joined
 from hypersum.client.cluster import Cluster
 from hypersum.client.health import check

@@ -4,11 +4,11 @@ from ipaddress import ip_network
 
 from msgspec import Struct
 
-from hypersum.analysis.addresses import Addresses, Words, packed
-from hypersum.analysis.notation import V4, V6
-from hypersum.analysis.rows import column_of, row_of
-from hypersum.analysis.selection import Lengths, Rollup
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.addresses import Addresses, Words, packed
+from hypersum.analysis.shared.notation import V4, V6
+from hypersum.analysis.shared.rows import column_of, row_of
+from hypersum.analysis.shared.selection import Lengths, Rollup
 from hypersum.console.query import FieldError, Prefix, Query, addresses_of, narrowed, prefix_of, read
 
 HEAT_BITS = 6  # A heat map is at most 64 prefixes square.

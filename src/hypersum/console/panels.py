@@ -8,16 +8,13 @@ from typing import cast, get_args
 from msgspec import to_builtins
 from msgspec.structs import asdict, replace
 
-from hypersum.analysis.addresses import ends_of
 from hypersum.analysis.hunt import search as hunt
 from hypersum.analysis.hunt.site import Site
 from hypersum.analysis.kept.conditions import Conditions
-from hypersum.analysis.kept.drill import drill, parse_fields
-from hypersum.analysis.kept.groups import Sort
-from hypersum.analysis.labels import LABEL_FIELDS, Labels
+from hypersum.analysis.kept.drill import as_rows, drill, parse_fields
 from hypersum.analysis.lists.reader import entries
-from hypersum.analysis.measured import may_come
-from hypersum.analysis.query import host, stats, top
+from hypersum.analysis.query import host, minutes, stats, top
+from hypersum.analysis.query.breakdown import Breakdown, Sort
 from hypersum.analysis.query.contacts import contacts
 from hypersum.analysis.query.diff import (
     has_same_hours,
@@ -29,9 +26,11 @@ from hypersum.analysis.query.diff import (
 from hypersum.analysis.query.groups import Grouped, Groups
 from hypersum.analysis.query.seen import End, seen
 from hypersum.analysis.query.series import series
-from hypersum.analysis.services import parse_service
-from hypersum.analysis.times import hours_text
-from hypersum.analysis.view import Each, View, totals_of
+from hypersum.analysis.reader.labels import LABEL_FIELDS, Labels
+from hypersum.analysis.reader.view import Each, View, totals_of
+from hypersum.analysis.shared.addresses import ends_of
+from hypersum.analysis.shared.selection import COLUMNS
+from hypersum.analysis.shared.times import hours_text
 from hypersum.console.heat import heat
 from hypersum.console.query import (
     FieldError,
@@ -47,9 +46,11 @@ from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section
 from hypersum.matrix.summary import Summary
 from hypersum.periods import HOURS
+from hypersum.plan.table import may_come
 
 TOP_SHOWN = 10
 MAX_SHOWN = 10_000
+MAX_MINUTES = 100_000
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -100,30 +101,22 @@ def sightings(view: View, query: Query) -> object:
 
 
 def volumes(view: View, query: Query) -> object:
-    """It waits for the bytes, so it has a page of its own. `by` asks for one list alone."""
-    service, by = read(query, "service", parse_service), query.get("by")
-    if service is not None or by == "service":
-        _require_services(view)
-    if service is not None:
-        view = view.reading(service=service)
+    """It waits for the table, so it has a page of its own. `by` asks for one list alone."""
+    if (by := query.get("by")) in ("service", "tap"):
+        found = Breakdown(view, [by], Conditions(), "bytes", _length(query))
+        rows = [row for batch in found.batches() for row in as_rows(batch)]
+        return {
+            "fields": [by],
+            "entries": [row | {"first": None, "last": None} for row in rows],
+            "matched": found.count,
+        }
     if by:
-        return (
-            {"entries": top.top(view, by, _length(query))}
-            if by != "service"
-            else drilled(view, {**query, "fields": by, "sort": "bytes"})
-        )
-    return {"totals": view.totals(), "bytes": view.in_bytes().totals().packets}
-
-
-def _require_services(view: View) -> None:
-    """Refuse a selection that has no services, naming a page's fields and not a command's options."""
-    try:
-        view.where(by_service=True)
-    except HypersumError:
-        raise HypersumError(
-            "services are kept only for whole days of all taps: choose whole days and clear Hours, Taps "
-            "and New since, or look at the ports under Drill"
-        ) from None
+        return {"entries": top.top(view, by, _length(query))}
+    view = view.requiring("bytes")
+    sums: dict[str, int] = {
+        name: view.counting(name).totals().packets for name in COLUMNS[1:] if not view.lack(name)
+    }
+    return {"totals": view.counting("packets").totals(), **sums, "lacks": view.lack("opens")}
 
 
 def findings(view: View, query: Query, site: Site | None = None) -> object:
@@ -147,27 +140,40 @@ def one_host(view: View, query: Query) -> object:
     found = host.host(view, str(prefix_of(query.get("address", ""))), _length(query), _each(query))
     by = view.selection.filter
     selected = {"src": narrowed(by.src, found.address), "dst": narrowed(by.dst, found.address)}
-    awaited = not view.selection.taps and any(
-        may_come(m) for m in view.manifests.values() if not m.is_measured
-    )
+    awaited = any(map(may_come, view.manifests.values()))
     lack = {"lack_of_bytes": view.lack_of_bytes, "awaits_bytes": awaited} if view.lack_of_bytes else {}
     return asdict(found) | {"selected": selected} | lack
 
 
 def drilled(view: View, query: Query) -> object:
-    days, by = view.asked.days, read(query, "fields", parse_fields) or ("proto", "dport")
+    by, sort = (
+        read(query, "fields", parse_fields) or ("proto", "dport"),
+        one_of(query, "sort", get_args(Sort)),
+    )
+    with drill(view, by, _conditions(view, query), sort, _length(query)) as found:
+        return {"fields": by, "entries": list(found.rows), "matched": found.count}
+
+
+def by_minute(view: View, query: Query) -> object:
+    names, notes = read(query, "by", minutes.names_of) or minutes.names_of(()), list[str]()
+    sort, n = one_of(query, "sort", get_args(Sort)), _length(query) if query.get("n") else None
+    batches = minutes.minutes(view, names, _conditions(view, query), notes.append, sort or "time", n)
+    rows = list(islice(chain.from_iterable(map(as_rows, batches)), MAX_MINUTES + 1))
+    if len(rows) > MAX_MINUTES:
+        raise HypersumError(f"these are over {MAX_MINUTES:,} rows: select less, or use `hypersum minutes`")
+    return {"entries": rows, "notes": notes}
+
+
+def _conditions(view: View, query: Query) -> Conditions:
+    days = view.asked.days
     options = {"proto": "proto", "port": "port", "from": "start", "to": "end"}
     for field, option in options.items():  # One by one first, so that a mistake names its field.
         read(query, field, lambda text: Conditions.parse(days, **{option: text}))  # noqa: B023
     given = {option: read(query, field, str) for field, option in options.items()}
     try:
-        conditions = Conditions.parse(days, **given)
+        return Conditions.parse(days, **given)
     except HypersumError as error:  # Each is right by itself, so the two times are in the wrong order.
         raise FieldError("to", in_a_pages_words(error)) from None
-    with drill(
-        view, by, conditions, one_of(query, "sort", get_args(Sort)) or "packets", _length(query)
-    ) as found:
-        return {"fields": by, "entries": list(found.rows), "matched": found.count}
 
 
 def changes(view: View, against: View, query: Query) -> object:
@@ -224,4 +230,5 @@ PANELS: dict[str, Callable[[View, Query], object]] = {
     "findings": findings,
     "host": one_host,
     "drill": drilled,
+    "minutes": by_minute,
 }

@@ -9,13 +9,13 @@ from collections.abc import Sequence, Set
 from dataclasses import replace
 from hashlib import sha256
 
-from hypersum.analysis.caveats import Caveat, is_unfinished
 from hypersum.analysis.hunt.search import days_before
 from hypersum.analysis.query.diff import has_same_hours
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.threads import each
-from hypersum.analysis.times import days_text
-from hypersum.analysis.view import Found, View, days_read
+from hypersum.analysis.reader.caveats import Caveat, is_unfinished
+from hypersum.analysis.reader.view import Found, View, days_read
+from hypersum.analysis.shared.selection import Selection
+from hypersum.analysis.shared.threads import each
+from hypersum.analysis.shared.times import days_text
 from hypersum.console.query import (
     SO_FAR,
     Query,
@@ -125,7 +125,8 @@ def all_hours(view: View) -> View:
 def identity(view: View) -> object:
     """Return all that an answer depends on, beside the words of its question."""
     expired = [manifest.expired for manifest in view.manifests.values()]
-    return [(part.asked.range_text, view_id(part)) for part in _parts(view)], view.lack_of_bytes, expired
+    tables = [one.table for one in view.manifests.values()], view.lack_of_bytes  # They grow, and are thinned.
+    return [(part.asked.range_text, view_id(part)) for part in _parts(view)], tables, expired
 
 
 def view_id(view: View) -> str:

@@ -7,11 +7,11 @@ from collections.abc import Callable, Collection, Mapping
 from ipaddress import IPv4Network, IPv6Network, ip_address, summarize_address_range
 from typing import TypeVar
 
-from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.lists.reader import AmbiguousList, passed_over
-from hypersum.analysis.notation import ONLY_IPV6, meanings, parse_range, range_text
-from hypersum.analysis.selection import Filter, Selection
-from hypersum.analysis.times import MAX_DAYS, Hours, parse_hours, parse_since, parse_time
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.notation import ONLY_IPV6, meanings, parse_range, range_text
+from hypersum.analysis.shared.selection import Filter, Selection
+from hypersum.analysis.shared.times import MAX_DAYS, Hours, parse_hours, parse_since, parse_time
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.periods import HOURS
 
@@ -22,6 +22,7 @@ Prefix = IPv4Network | IPv6Network
 _ENDS = "src", "dst", "either", "exclude", "not_src", "not_dst"
 SO_FAR = "so-far"
 _FIELDS = {f"--{name}": name.capitalize() for name in ("from", "to", "hour", "proto", "port", "by")}
+_FIELDS |= {"--count": "Count", "--service": "Service"}
 _FIELDS |= {"--so-far": f"version={SO_FAR}", "--skip-missing": "skip_missing=true"}
 _RANGES = "A range is written as 7d, 36h, 2027-01-03..2027-01-05 or 2027-01-04T22..2027-01-05T01"
 _NUMBER = re.compile("[0-9]{1,18}").fullmatch

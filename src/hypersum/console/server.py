@@ -20,18 +20,20 @@ from aiohttp.http import HttpProcessingError
 
 from hypersum.analysis.hunt.search import days_before
 from hypersum.analysis.hunt.site_files import SiteFiles
-from hypersum.analysis.labels import Labels
 from hypersum.analysis.query.groups import Groups
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.labels import Labels
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import COLUMNS
+from hypersum.analysis.shared.services import parse_service
 from hypersum.client.cluster import Cluster
 from hypersum.console.access import OWN_REFUSED, Access
 from hypersum.console.calls import require_known
 from hypersum.console.days import Day, days
 from hypersum.console.filling import FollowedCluster, filling
 from hypersum.console.panels import PANELS, changes, findings, labelled, quantities, ranking, with_caveats
-from hypersum.console.pins import Pins, all_hours, identity, view_id
-from hypersum.console.query import FieldError, Query, in_a_pages_words, is_set, read, taps_of
+from hypersum.console.pins import Pins, all_hours, identity
+from hypersum.console.query import FieldError, Query, in_a_pages_words, is_set, one_of, read, taps_of
 from hypersum.console.recent import Recent
 from hypersum.errors import Denied, HypersumError
 from hypersum.paths import is_file
@@ -144,11 +146,16 @@ class Console:
         def of_taps(text: str) -> View:
             taps = first.selection.taps if first else taps_of(text, view.known_taps)
             view.require_taps(taps, expected=taps if first or is_set(query, "other_side") else ())
-            kept = self._of_taps.get((id((first or view).source), view_id(view), taps), partial(sums, taps))
+            kept = self._of_taps.get(
+                (id((first or view).source), repr(identity(view)), taps), partial(sums, taps)
+            )
             return view.with_sums(taps, *kept)
 
+        service, column = read(query, "service", parse_service), one_of(query, "count", COLUMNS) or "packets"
+        view = view if service is None and column == "packets" else view.completed()
         narrowed = read(query, "tap", of_taps) or view
-        return all_hours(narrowed) if is_set(query, "all_hours") else narrowed
+        narrowed = all_hours(narrowed) if is_set(query, "all_hours") else narrowed
+        return narrowed.reading(service=service, column=column)
 
 
 def make_app(console: Console) -> web.Application:

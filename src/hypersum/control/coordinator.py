@@ -5,11 +5,13 @@ committed, and none about data before that is on the nodes too.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
-from contextlib import nullcontext, suppress
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from functools import partial
 from time import monotonic
 from typing import Any, Protocol, TypeVar, cast
+
+from msgspec.structs import replace
 
 from hypersum.control.calls import archive_records
 from hypersum.control.calls.admin import Admin
@@ -18,6 +20,7 @@ from hypersum.control.calls.days import Days
 from hypersum.control.calls.delete_and_salvage import Losses
 from hypersum.control.calls.expired_files import ExpiredFiles
 from hypersum.control.calls.readers import Readers, Steps, each
+from hypersum.control.calls.retracting import Retracting
 from hypersum.control.nodes.heartbeat import Heartbeats
 from hypersum.control.restore.calls import Restoring
 from hypersum.control.restore.first_token import settle_first_token
@@ -25,26 +28,26 @@ from hypersum.control.restore.journal_holders import JournalHolders
 from hypersum.control.restore.reoffer import Orphans
 from hypersum.control.restore.startup import Opening
 from hypersum.control.restore.survey import RESTORING
-from hypersum.control.rounds.measurer import Measurer
 from hypersum.control.rounds.scheduler import Rounds
+from hypersum.control.rounds.tabler import Tabler
 from hypersum.control.state.call_outcomes import DECIDED, Decisions
 from hypersum.control.state.events import Late
 from hypersum.control.state.incomplete_days import DOUBT, Doubts
 from hypersum.control.state.machine import LINEAGE, MIGRATING
 from hypersum.control.state.term import Term
 from hypersum.control.upkeep.janitor import Janitor
+from hypersum.control.uploads.offers import Imports, Offers
 from hypersum.control.uploads.stripe_placement import Slots
-from hypersum.errors import Busy, HypersumError, NotFound, Refused, Stale
+from hypersum.errors import Busy, HypersumError, NotFound
 from hypersum.node.follower import first_digest
 from hypersum.node.storage import Storage
-from hypersum.node.transport import outcome
+from hypersum.node.transport import encoded_outcome, outcome
 from hypersum.plan import records
-from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.receipt import Segment
 from hypersum.protocol import api
 from hypersum.protocol.messages import (
     Admit,
-    Admitted,
+    AdmitAppends,
     AskAll,
     FindStandIns,
     Foresee,
@@ -59,12 +62,9 @@ from hypersum.protocol.messages import (
     WantRoom,
 )
 from hypersum.protocol.uploads import Lease
-from hypersum.protocol.witness import Witness
-from hypersum.store.blob_names import epoch_of
 from hypersum.store.commits import Commits
 from hypersum.store.index import DayIndex
 from hypersum.store.journal import Journal
-from hypersum.store.pacing import Stints
 from hypersum.work.pieces import Pieces
 
 T = TypeVar("T")
@@ -77,7 +77,8 @@ CALLS_A_TURN = 16  # A commit or a handshake takes several turns of the loop, so
 # Their answers promise nothing.
 ADVISORY = (ReserveFrom, Place, Release, FindStandIns, WantRoom, WantNoRoom)
 BATCHED: dict[str, type[api.Call[Any]]] = {
-    kind.__name__: kind for kind in (Place, PlaceMore, Release, Admit, api.GetStamp, api.SignOff)
+    kind.__name__: kind
+    for kind in (Place, PlaceMore, Release, Admit, AdmitAppends, api.GetStamp, api.SignOff)
 }
 CALLS: tuple[type[api.Call[Any]], ...] = (
     *(Join, FoundCatalog, api.GetStatus, api.GetStamp, api.Restore),
@@ -87,20 +88,9 @@ CALLS: tuple[type[api.Call[Any]], ...] = (
     *(api.ListTaps, api.Publish, api.Rebuild, api.SetTap, api.CreateToken, api.ListTokens, api.RevokeToken),
     *(api.Backup, api.Drain, api.Delete, api.Salvage, api.Discard, api.RevokeMachine, api.RequireMatrix),
     *(api.ListVersions, api.Expire, api.HoldBlobs, api.TakeBack, api.TakeCaveats, api.GetHome, api.SetHome),
-    *(api.TakeTaps, api.NoteRun),
+    *(api.TakeTaps, api.NoteRun, api.NoteArchived, api.CheckIn, api.ListExpired, api.NoteAged),
+    *(api.Retract, api.ListRetracted),
 )
-
-
-class _Restarted(Exception):
-    """Carries `Admitted.restarted`."""
-
-
-class Imports(Protocol):
-    """Takes the captures that a migration uploads again, under the name `tap`."""
-
-    tap: str
-
-    def on_offer(self, offer: Offer) -> Verdict: ...
 
 
 class Migrator(Protocol):
@@ -141,13 +131,15 @@ class Coordinator:
             Rounds(term, index, pieces),
             Slots(term),
         )
-        self.measurer = Measurer(term, index, self.rounds)
+        self.tabler = Tabler(term, index, self.rounds, pieces)
         self.janitor = Janitor(term, self.heartbeats, index, journal, self.rounds)
         self._admin = admin = Admin(term, admin_token)
+        self.taps = admin.taps
         self._decisions, self._holders = decisions, JournalHolders(term, journal.notes)
         self.readers = readers = Readers()
-        self._days = days = Days(term, index, self.rounds, self.measurer, doubts, self.janitor.room, readers)
-        losses = Losses(term.state, index, self.rounds, self.measurer, self.janitor.redundancy)
+        self._days = days = Days(term, index, self.rounds, self.tabler, doubts, self.janitor.room, readers)
+        retracting = Retracting(term, index, self.rounds, self.janitor.room)
+        losses = Losses(term.state, index, self.rounds, self.tabler, self.janitor.redundancy)
         self._archiving = archiving = Archiving(
             term, index, self.rounds, self.janitor.redundancy, doubts, home
         )
@@ -157,12 +149,21 @@ class Coordinator:
         self._restoring = Restoring(term, self.heartbeats, self._opening, orphans, admin_token)
         self._starting = {kind: asyncio.Semaphore(CALLS_A_TURN) for kind in BATCHED}
         self._begun = {kind: asyncio.Semaphore(CALLS_AT_ONCE) for kind in BATCHED}
-        self._judging, self._expired = Stints(), ExpiredFiles(index, self.rounds, self.janitor.redundancy)
+        self.offers = Offers(
+            term,
+            index,
+            journal,
+            admin,
+            imports=lambda: self._migration.disks,
+            require_open=self._require_open,
+            require_packets=ExpiredFiles(index, self.rounds, self.janitor.redundancy).require_packets,
+            on_acks=self._on_acks,
+        )
         self.restored = self._restoring.restored
         self._handlers: dict[type[api.Call[Any]], Handler] = {
             Join: self._join,
             FoundCatalog: self._opening.found,
-            Admit: self._admit,
+            Admit: self.offers.admit_one,
             ReserveFrom: self._reserve,
             Place: self._place,
             PlaceMore: self._place,
@@ -183,6 +184,8 @@ class Coordinator:
             api.ListReceipts: days.list_receipts,
             api.Publish: partial(archiving.publish, days.publish),
             api.Rebuild: days.rebuild,
+            api.Retract: retracting.retract,
+            api.ListRetracted: retracting.list_retracted,
             api.ListTaps: partial(self._in_steps, admin.list_taps),
             api.SetTap: admin.set_tap,
             api.CreateToken: admin.create_token,
@@ -190,6 +193,8 @@ class Coordinator:
             api.RevokeToken: admin.revoke_token,
             api.RevokeMachine: self._revoke_machine,
             api.ListVersions: partial(self._in_steps, archiving.list_versions),
+            api.ListExpired: partial(self._in_steps, archiving.list_expired),
+            api.NoteAged: archiving.note_aged,
             api.GetHome: archiving.get_home,
             api.SetHome: archiving.set_home,
             api.Expire: archiving.expire,
@@ -198,6 +203,8 @@ class Coordinator:
             api.TakeCaveats: archiving.take_caveats,
             api.TakeTaps: archiving.take_taps,
             api.NoteRun: archiving.note_run,
+            api.NoteArchived: archiving.note_archived,
+            api.CheckIn: partial(admin.check_in, archiving.may_free),
             api.RequireMatrix: archiving.require_matrix,
             api.Drain: self._drain,
             api.Delete: partial(archiving.delete, losses.delete),
@@ -241,7 +248,7 @@ class Coordinator:
                 group.create_task(self._migration.run())
             group.create_task(self.rounds.run())
             group.create_task(self.rounds.compactor.run())
-            group.create_task(self.measurer.run())
+            group.create_task(self.tabler.run())
             group.create_task(self.janitor.run())
             await self._restoring.end_term()
 
@@ -258,15 +265,17 @@ class Coordinator:
         async def answer(body: bytes) -> object:
             if kind is Place:
                 await gate.wait()
-            with gate.answering() if kind is Admit else nullcontext():
-                async with self._begun[call.kind]:
-                    async with self._starting[call.kind]:
-                        await asyncio.sleep(0)
-                    return await self.answer(records.decode(body, BATCHED[call.kind]))
+            async with self._begun[call.kind]:
+                async with self._starting[call.kind]:
+                    await asyncio.sleep(0)
+                return await self.answer(records.decode(body, BATCHED[call.kind]))
 
         kind, gate = BATCHED.get(call.kind), self.term.leases.gate
         for node in sorted((call.callers & self.state.quiet) - self.state.down):
             self.term.handle(Late(node))
+        if kind is Admit or kind is AdmitAppends:
+            with gate.answering(len(call.bodies)):
+                return list(map(encoded_outcome, await self.offers.admit_all(call.bodies, kind)))
         return await asyncio.gather(*(outcome(partial(answer, body)) for body in call.bodies))
 
     async def answer(self, call: api.Call[T]) -> T:
@@ -274,11 +283,7 @@ class Coordinator:
             return cast(T, await self._answer_all(call))
         if call.role == "read":
             await self.readers.start()
-        if call.in_halt != "any":
-            await self._opening.wait()
-            migrates = call.in_halt == "migration" and self.state.halted == MIGRATING
-            if self.state.halted and not (migrates or self._is_import(call)):
-                raise Busy(self._halt())
+        await self._require_open(call)
         try:
             if isinstance(call, api.Change) and not isinstance(call, api.Restore):
                 return cast(T, await self._change(call))
@@ -290,6 +295,13 @@ class Coordinator:
                     isinstance(call, api.RevokeMachine) and not (self.state.halted or self.state.unproven)
                 )
                 await (self.journal.secure() if is_journalled else self.term.commits.flush())
+
+    async def _require_open(self, call: api.Call[Any]) -> None:
+        if call.in_halt != "any":
+            await self._opening.wait()
+            migrates = call.in_halt == "migration" and self.state.halted == MIGRATING
+            if self.state.halted and not (migrates or self._is_import(call)):
+                raise Busy(self._halt())
 
     async def _change(self, call: api.Change[T]) -> T:
         async def carry_out() -> T:
@@ -346,81 +358,25 @@ class Coordinator:
         return self.slots.reserve(call.avoid)
 
     async def _place(self, call: Place) -> Lease:
-        return self.slots.lease(call)
+        lease = self.slots.lease(call)
+        return replace(lease, mirror=True) if self.state.is_mirror(call.request.tap) else lease
 
     async def _release(self, call: Release) -> None:
         self.term.leases.end(call.upload)
 
-    def _is_recorded(self, segment: Segment) -> bool:
-        """Whether all its days have this very upload, so that to end it again changes nothing."""
-        if not segment.days or epoch_of(segment.upload) < self.state.lineage.skipped[1]:
-            return False  # A history that a restore has given up may have deleted its blobs.
-        return all(
-            (ledger := self.index.loaded(day))
-            and (at := ledger.index_of(segment.key)) is not None
-            and ledger.receipts[at].segment.upload == segment.upload
-            for day in segment.days
-        )
-
-    async def _admit(self, call: Admit) -> Admitted:
-        segment = call.offer.segment
-        if (disks := self._migration.disks) and self._is_import(call):
-            self.term.leases.end(segment.upload)
-            return Admitted(disks.on_offer(call.offer), self.term.witness)
-
-        def check() -> None:
-            if self.state.halted:
-                raise Busy(self.state.halted)
-            if self.state.watermark.is_aborted(segment.upload) and not self._is_recorded(segment):
-                raise Busy("the upload was given up on while its nodes were silent: send the file again")
-            self._admin.require_grant(call.grant)
-            # A sender that is still there starts afresh. One that has gone may have been long overtaken.
-            began, refusal = (epoch_of(segment.upload), Busy) if call.began is None else (call.began, Stale)
-            if any(self.index.day(day).was_deleted_after(began) for day in segment.days):
-                raise refusal("one of its days was deleted during the upload: send the file again")
-            if any((member := self.state.members.get(node)) and member.drained for node, _ in call.boots):
-                raise Busy("one of its nodes has been drained during the upload: send the file again")
-            # The audit that a later restart causes will know of the receipt.
-            boots = ((node, old, self.state.reports.get(node)) for node, old in call.boots)
-            if restarted := frozenset((node, r.boot) for node, old, r in boots if r and r.boot != old):
-                raise _Restarted(restarted)
-
-        self._admin.heard(segment.tap)
-        try:
-            await self._expired.require_packets(segment)
-            verdict = await self.index.offer(
-                call.offer,
-                check,
-                self.term.now_s(),
-                self.state.listed_taps,
-                self._judging,
-                writers=self.state.writers,
-            )
-        except _Restarted as found:
-            return Admitted(Verdict(), self.term.witness, *found.args)
-        except Refused:
-            await self.journal.secure()  # What it says of the counted files must be current, and must last.
-            raise
-        if verdict.ack:
+    def _on_acks(self, segments: Sequence[Segment], days: Sequence[str]) -> None:
+        """They are one tap's, and all appends or all files."""
+        for segment in segments:
             self.term.leases.end(segment.upload)
             self.janitor.room.requests.end(segment.key)
-            self._admin.heard(segment.tap, segment)
-            self._decisions.on_receipts(segment.days)
-            if segment.parent:
-                self.slots.lasting.on_append(segment.tap)
-                self.term.appended_s = monotonic()
-            self.rounds.wake.set()
-        if verdict.ack or verdict.suspicion:  # Its readings may end in that refusal too.
-            await self.journal.secure(patiently=True)
-        witness, reach = self.term.witness, self.journal.written
-        written = Witness(self.state.lineage.term_of(reach, witness.term_id), reach)
-        return Admitted(
-            verdict, witness, proof=self.term.follower.signing.proof(witness, written), written=written
-        )
+        self._decisions.on_receipts(days)
+        if segment.parent:
+            self.slots.lasting.on_append(segment.tap)
+            self.term.appended_s = monotonic()
+        self.rounds.wake.set()
 
     async def _sign_off(self, call: api.SignOff) -> None:
-        reports = (report for node, report in self.state.reports.items() if node not in self.state.down)
-        if self.term.leases.is_under_way(call.tap, call.day, (up for r in reports for up in r.uploads)):
+        if self.term.leases.holds_up(call):
             raise Busy(f"an upload from {call.tap} is still under way")
         self._admin.heard(call.tap)
         self._days.sign_off(call)
@@ -451,6 +407,8 @@ class Coordinator:
             slow=state.slowness.named,
             empty_disks=self.heartbeats.empty_disks(),
             archive_troubles=self._archiving.troubles(),
+            home=self._archiving.home_place,
+            unarchived_s=self._archiving.unarchived_s(),
             next=following,
         )
 

@@ -67,6 +67,11 @@ groups:
         expr: time() - hypersum_tap_heard_seconds > 2 * 3600
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.tap }} has sent nothing for two hours, or ever. Check it, or retire it."}
+      - alert: HypersumUnarchivedDay
+        expr: hypersum_unarchived_seconds{home!=""} > 86400
+        for: 26h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.home }} has lacked a published day for over a day. Check that hypersum archive still runs."}
       - alert: HypersumDiskFilling
         expr: hypersum_disk_used_bytes / (hypersum_disk_used_bytes + hypersum_disk_free_bytes) > 0.85
         for: 15m

@@ -24,9 +24,10 @@ User=hypersum
 StateDirectory=hypersum
 StateDirectoryMode=0700
 # /etc/hypersum/node.env may set ADDRESS=HOST:PORT, and OPTIONS such as "--zone a --cores 4".
-Environment=ADDRESS=%H:{port}
+# On a machine with several disks it sets DISKS too: see docs/operations.md.
+Environment=ADDRESS=%H:{port} "DISKS=--dir /var/lib/hypersum"
 EnvironmentFile=-/etc/hypersum/node.env
-ExecStart={program} node --config /etc/hypersum/cluster.toml --dir /var/lib/hypersum \\
+ExecStart={program} node --config /etc/hypersum/cluster.toml $DISKS \\
     --address ${{ADDRESS}} --listen {listen} $OPTIONS
 Restart=always
 RestartSec=1

@@ -34,7 +34,7 @@ CONFIG_FILE = "cluster.toml"
 CLIENT_FILE = "client.toml"
 UNIT_FILE = "hypersum.service"
 UNFOUNDED_FILE = "unfounded"
-ALERTS = Path(__file__).with_name("alerts.yml")
+ALERTS, DASHBOARDS = map(Path(__file__).with_name, ("alerts.yml", "dashboards"))
 
 
 def new_cluster(
@@ -95,6 +95,7 @@ def init(
     ipv6 = all(entry.address.startswith("[") for entry in control)
     (directory / UNIT_FILE).write_text(service.unit(program, port, ipv6=ipv6))
     shutil.copy(ALERTS, directory)
+    shutil.copytree(DASHBOARDS, directory / DASHBOARDS.name, dirs_exist_ok=True)
     (directory / UNFOUNDED_FILE).write_text("`hypersum cluster found` needs this file, and removes it.\n")
     # Every machine gets this file, and none needs the token itself.
     token, config = (

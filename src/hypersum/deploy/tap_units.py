@@ -47,13 +47,16 @@ def upload_ports(client: ClientConfig) -> set[int]:
     return {int(address.rpartition(":")[2]) for address in [*filter(None, proxies)] or client.addresses}
 
 
-def units(tap: str, recorder: Recorder, client_file: Path, program: str) -> dict[str, str]:
+def units(
+    tap: str, recorder: Recorder, client_file: Path, program: str, *, until_archived: bool = False
+) -> dict[str, str]:
     """Return the text of the two units, by their file names. All paths must be absolute."""
     folder, user = str(recorder.folder), recorder.user
     record = [program, "tap", "record", folder, f"--interface={recorder.interface}", f"--user={user}"]
     record += [f"--snap={recorder.snap_bytes}", f"--rotate={recorder.rotate_s}"]
     record += [f"--port={port}" for port in recorder.ports]
     send = [program, "send", "--watch", "--remove-sent", folder, f"--tap={tap}", f"--store={client_file}"]
+    send += ["--until-archived"] * until_archived
     ethtool = ["ethtool", "-K", recorder.interface, *(word for name in OFFLOADS for word in (name, "off"))]
 
     def unit(role: str, service: str, mounts: list[str], restart_s: int) -> tuple[str, str]:

@@ -3,6 +3,7 @@
 import contextlib
 import logging
 import shutil
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -32,9 +33,12 @@ def recorded(folder: Path) -> Progress:
     return msgspec.json.decode(record, type=Progress)
 
 
-def write_progress(folder: Path, progress: Progress) -> None:
+def write_progress(folder: Path, progress: Progress, require_disk: Callable[[], None] = lambda: None) -> None:
+    """`require_disk` may raise, to keep the record off another disk that has come to be at that path."""
+    require_disk()
     folder.mkdir(mode=0o700, exist_ok=True)
     with durable.writing(folder / PROGRESS_FILE) as file:
+        require_disk()  # If the disk changes any later, the file can't get its name.
         file.write(seal(PROGRESS_FILE, msgspec.json.encode(progress)))
 
 

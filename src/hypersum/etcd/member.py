@@ -140,7 +140,8 @@ class EtcdMember:
         if not self._named:
             if len(self._config.etcd_members) > 1:
                 folder = self._folder.with_suffix(".seen")
-                await onlooker.look_on(self._config, folder, self._identity.peer_context, self.is_onlooker)
+                context = self._identity.peer_context
+                await onlooker.look_on(self._config, folder, context, self.is_onlooker, self.require_disk)
             await asyncio.Future()
         lock_path = self._folder.with_suffix(".lock")
         async with contextlib.aclosing(self._members), etcd_process.locked(lock_path) as lock:
@@ -209,8 +210,11 @@ class EtcdMember:
         if way.partial_starts > progress.partial_starts:
             partners = way.partners if isinstance(way, Start) else ()
             progress = replace(progress, partial_starts=way.partial_starts, partners=partners)
-        etcd_folder.write_progress(self._folder, progress)
+        self._record(progress)
         return progress
+
+    def _record(self, progress: Progress) -> None:
+        etcd_folder.write_progress(self._folder, progress, self.require_disk)
 
     async def _await_partners(self) -> None:
         """Let the running partners record our partial start. One that can't write only delays it."""
@@ -265,7 +269,7 @@ class EtcdMember:
         log.info("etcd's folder has revision %d, and had recorded %d", found, self._at_gate.revision)
         if found > self._at_gate.revision:
             progress = replace(await asyncio.to_thread(etcd_folder.recorded, self._folder), revision=found)
-            await asyncio.to_thread(etcd_folder.write_progress, self._folder, progress)
+            await asyncio.to_thread(self._record, progress)
             self._at_gate = replace(self._at_gate, revision=found)
 
     async def _join(self, serving: dict[str, Status], adverts: list[Advert | None]) -> Behind:
@@ -294,8 +298,7 @@ class EtcdMember:
             progress = gate.taking_part(self._me, progress, _running(self._adverts, saved.founding))
             if progress != saved:
                 try:
-                    await asyncio.to_thread(self.require_disk)
-                    await asyncio.to_thread(etcd_folder.write_progress, self._folder, progress)
+                    await asyncio.to_thread(self._record, progress)
                 except OSError as error:
                     log.warning("etcd's progress can't be recorded: %s", error)
                     await asyncio.sleep(AGAIN_S)

@@ -57,7 +57,11 @@ async def recall(folder: Path) -> Progress:
 
 
 async def look_on(
-    config: ClusterConfig, folder: Path, ssl_context: ssl.SSLContext, is_chosen: Callable[[], bool | None]
+    config: ClusterConfig,
+    folder: Path,
+    ssl_context: ssl.SSLContext,
+    is_chosen: Callable[[], bool | None],
+    require_disk: Callable[[], None],
 ) -> NoReturn:
     """`is_chosen` gives None until the node knows the cluster. Meanwhile, one that has a record goes on."""
     gateway, headers = Gateway(ssl_context), peer_headers(config.secret)
@@ -80,7 +84,7 @@ async def look_on(
             if memory != saved:
                 saved = memory
                 try:
-                    await asyncio.to_thread(etcd_folder.write_progress, folder, memory)
+                    await asyncio.to_thread(etcd_folder.write_progress, folder, memory, require_disk)
                 except OSError as error:
                     log.debug("etcd's progress can't be recorded: %s", error)
             await asyncio.sleep(LOOK_EVERY_S)

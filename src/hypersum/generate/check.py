@@ -12,9 +12,9 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from hypersum.analysis.query.top import top
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.threads import each
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
+from hypersum.analysis.shared.threads import each
 from hypersum.errors import InvariantError
 from hypersum.generate.flows import Network
 from hypersum.generate.laws import Words

@@ -22,6 +22,7 @@ from hypersum.periods import start_s
 
 _FILE_HEADER = struct.pack("<IHHiIII", 0xA1B2C3D4, 2, 4, 0, 0, 96, 1)
 _RECORD_HEADER_BYTES, ETHERNET_BYTES = 16, 14
+SYN, PUSH, ACK, HTTPS = 0x02, 0x08, 0x10, 443
 _BURST_SHARE = 64  # A burst lasts this fraction of its batch's time, and mingles with others.
 
 
@@ -56,7 +57,7 @@ def layout(*parts: str) -> _Layout:
 
 OnRecords = Callable[[list[Flows], list[npt.NDArray[np.void]]], None]  # Sees each kind's flows and records.
 _IPV4 = "0800 4500 length:2 id:2 4000 ttl:1 {} sum:2 key:8"
-_TCP = "port:2 01bb numbers:8 8010 window:2 check:2 0000 0101080a stamps:8 payload:6"
+_TCP = "ports:4 numbers:8 80 flags:1 window:2 check:2 0000 0101080a stamps:8 payload:6"
 _SYN4 = layout(_IPV4.format("06"), "port:2 0050 sequence:4 00000000 5002 0400 check:2 0000")
 _TCP4 = layout(_IPV4.format("06"), _TCP)
 _LAYOUTS = {
@@ -119,8 +120,19 @@ def _records(flows: Flows, times_us: Counts, random: np.random.Generator) -> npt
         # A third are as short as can be, and a third are full.
         wire_bytes = np.clip(random.integers(-1400, 3000, count), least, 1514)
     ports = random.integers(2**15, 2**16, len(flows.packets))
-    hops_left = 48 + (scramble(flows.keys.sum(axis=1)) >> 60)
+    of_link = scramble(flows.keys.sum(axis=1))
+    hops_left, of_tcp = 48 + (of_link >> 60), {}
+    if "flags" in form.fields:
+        # A third of the ordinary links lead from a server. A bare first packet begins a connection.
+        replies = (of_link % 3 == 0) & (flows.kind in (Kind.TCP, Kind.IPV6))
+        firsts_us = np.minimum.reduceat(times_us, np.cumsum(flows.packets) - flows.packets)
+        begins = (times_us == np.repeat(firsts_us, flows.packets)) & (wire_bytes == least)
+        flags = np.where(wire_bytes > least, np.uint8(ACK | PUSH), np.uint8(ACK))
+        flags[begins] = np.where(np.repeat(replies, flows.packets)[begins], SYN | ACK, SYN)
+        both = np.where(replies, HTTPS << 16 | ports, ports << 16 | HTTPS)
+        of_tcp = {"flags": flags, "ports": np.repeat(both.astype(">u4"), flows.packets)}
     known = {
+        **of_tcp,
         **record_header(times_us, wire_bytes),
         "key": np.repeat(flows.keys.astype(">u8"), flows.packets, axis=0),
         "length": (wire_bytes - ETHERNET_BYTES - (40 if flows.kind == Kind.IPV6 else 0)).astype(">u2"),

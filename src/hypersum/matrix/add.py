@@ -3,20 +3,24 @@
 It streams. Beyond the compressed inputs and one output tile, it holds a span's expanded frames and
 a few blocks of cells for each input. The output bytes depend only on the blocks that overlap the
 range, so attempts at a task are interchangeable.
+
+`taps` has a number for each input, or none at all. A leaf of the table is *stamped* with its number, which
+goes into each key. 0 leaves an input as it is. Slice a leaf from `table.unstamped(lo)`.
 """
 
 from bisect import bisect_right
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from itertools import groupby, pairwise, zip_longest
 from operator import itemgetter
 
 from msgspec import Struct
 
-from hypersum.matrix.block import BLOCK_CELLS, MAX_INPUTS, Addends, Block, StoredBlock
+from hypersum.matrix.block import BLOCK_CELLS, MAX_INPUTS, Addends, Block, Stamped, StoredBlock
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import FIRST
 from hypersum.matrix.summarize import Outlines
 from hypersum.matrix.summary import NO_FLOORS, TOP, Floors, Summary
+from hypersum.matrix.table import COLUMNS, unstamped
 from hypersum.matrix.tile import TileWriter, encode, stored_blocks
 
 # A span is added in one native call. The block of each input that lies across its end is decoded twice.
@@ -45,6 +49,7 @@ def add_tiles(
     summarize: bool,
     slices: int = 1,
     floors: Floors = NO_FLOORS,
+    taps: Sequence[int] = (),
 ) -> Iterator[Tile]:
     """Yield the sum as one or more tiles of at most `max_cells`, which together cover [lo, hi).
 
@@ -59,7 +64,7 @@ def add_tiles(
             tile_lo, tile_hi, writer.finish(), writer.cells, outlines.summary() if summarize else None
         )
 
-    spans = list(_spans(inputs, lo, hi, ENCODED_SPAN_BLOCKS))
+    spans = list(_spans(inputs, lo, hi, ENCODED_SPAN_BLOCKS, taps))
     size = sum(block.size for span in spans for run in span.inputs for block, _ in run)
     block_words = (
         max(LEAST_BLOCK_WORDS, size // (SLICE_BLOCK_BYTES * slices)) if slices > 1 else 4 * BLOCK_CELLS
@@ -84,16 +89,25 @@ def add_tiles(
     yield finish(hi)
 
 
-def sum_tiles(inputs: Sequence[bytes], lo: bytes, hi: bytes) -> Iterator[Cells]:
-    """The sum over [lo, hi), as chunks in key order. No chunk is empty."""
-    spans = _spans(inputs, lo, hi, max(DECODED_SPAN_BLOCKS, 4 * min(len(inputs), MAX_INPUTS)))
-    return filter(len, (Addends(span.inputs).sum(span.lo, span.hi) for span in spans))
+def sum_tiles(
+    inputs: Sequence[bytes],
+    lo: bytes,
+    hi: bytes,
+    *,
+    taps: Sequence[int] = (),
+    columns: Collection[str] = COLUMNS,
+) -> Iterator[Cells]:
+    """The sum over [lo, hi), as chunks in key order. No chunk is empty. `columns` is as for `decode`."""
+    spans = _spans(inputs, lo, hi, max(DECODED_SPAN_BLOCKS, 4 * min(len(inputs), MAX_INPUTS)), taps)
+    return filter(len, (Addends(span.inputs, columns).sum(span.lo, span.hi) for span in spans))
 
 
-def add_apart(inputs: Sequence[bytes], cuts: Sequence[bytes]) -> list[StoredBlock]:
+def add_apart(
+    inputs: Sequence[bytes], cuts: Sequence[bytes], *, taps: Sequence[int] = ()
+) -> list[StoredBlock]:
     """The blocks of the sum from the first of the sorted cuts to the last. None lies across a cut."""
     writer = TileWriter()
-    for cells in sum_tiles(inputs, cuts[0], cuts[-1]):
+    for cells in sum_tiles(inputs, cuts[0], cuts[-1], taps=taps):
         inside = cuts[bisect_right(cuts, cells.key(0)) : bisect_right(cuts, cells.key(-1))]
         for start, stop in pairwise([0, *map(cells.position, inside), len(cells)]):
             writer.write(cells[start:stop])
@@ -120,12 +134,16 @@ class _Span(Struct, frozen=True):
     untouched: bool  # The blocks already hold exactly the sum, and count as one input.
 
 
-def _spans(inputs: Sequence[bytes], lo: bytes, hi: bytes, span_blocks: int) -> Iterator[_Span]:
+def _spans(
+    inputs: Sequence[bytes], lo: bytes, hi: bytes, span_blocks: int, taps: Sequence[int] = ()
+) -> Iterator[_Span]:
     while len(inputs) > MAX_INPUTS:
-        groups = [inputs[start : start + MAX_INPUTS] for start in range(0, len(inputs), MAX_INPUTS)]
-        inputs = [encode(sum_tiles(group, lo, hi)) for group in groups]
+        groups = [slice(start, start + MAX_INPUTS) for start in range(0, len(inputs), MAX_INPUTS)]
+        inputs, taps = [encode(sum_tiles(inputs[group], lo, hi, taps=taps[group])) for group in groups], ()
     blocks = [
-        (source, stored) for source, tile in enumerate(inputs) for stored in stored_blocks(tile, lo, hi)
+        (source, stored)
+        for source, (tile, tap) in enumerate(zip(inputs, taps or [0] * len(inputs), strict=True))
+        for stored in (_stamped_blocks(tile, lo, hi, tap) if tap else stored_blocks(tile, lo, hi))
     ]
     blocks.sort(key=lambda item: item[1][0].first)
     kinds = _kinds([block for _, (block, _) in blocks], lo, hi)
@@ -140,13 +158,18 @@ def _spans(inputs: Sequence[bytes], lo: bytes, hi: bytes, span_blocks: int) -> I
             yield from _cut(run, lo, hi, span_blocks)
 
 
+def _stamped_blocks(leaf: bytes, lo: bytes, hi: bytes, tap: int) -> list[StoredBlock]:
+    blocks = [(Stamped.of(block, tap), data) for block, data in stored_blocks(leaf, unstamped(lo), hi)]
+    return [(block, data) for block, data in blocks if lo <= block.last and block.first < hi and lo < hi]
+
+
 def _kinds(blocks: Sequence[Block], lo: bytes, hi: bytes) -> Iterator[tuple[int, bool]]:
     """Each sorted block's section, and whether it can go into the sum as it is."""
     reached = FIRST
     for block, after in zip_longest(blocks, blocks[1:]):
         alone = reached < block.first and lo <= block.first and block.last < (after.first if after else hi)
         # A small one is better joined to its neighbours.
-        yield block.first[0], alone and block.cells > BLOCK_CELLS // 4
+        yield block.first[0], alone and block.cells > BLOCK_CELLS // 4 and not isinstance(block, Stamped)
         reached = max(reached, block.last)
 
 

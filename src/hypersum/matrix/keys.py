@@ -15,13 +15,14 @@ LAST = b"\xff"
 
 class _OfLinks(EnumType):
     def __iter__(cls) -> Iterator["Section"]:  # type: ignore[override]
-        return (one for one in ALL_SECTIONS if not one.has_service)
+        return (one for one in ALL_SECTIONS if one.has_links)
 
 
 class Section(IntEnum, metaclass=_OfLinks):
     """Rows are sources in SRC sections, and destinations in DST sections.
 
-    Iterating gives the five of an ordinary matrix. Only that of services has the rest (`services.py`).
+    Iterating gives the five of an ordinary matrix. The next four are those of a stored day's services
+    (`services.py`), and the rest are the table's (`table.py`).
     """
 
     UNADDRESSED = 0
@@ -33,23 +34,52 @@ class Section(IntEnum, metaclass=_OfLinks):
     SRC6_SERVICE = 6
     DST4_SERVICE = 7
     DST6_SERVICE = 8
+    UNADDRESSED_ROWS = 9
+    SRC4_ROWS = 10
+    SRC6_ROWS = 11
+    DST4_ROWS = 12
+    DST6_ROWS = 13
+    TAP_MINUTES = 14
+    DST4_MINUTES = 15
+    DST6_MINUTES = 16
 
     @cached
     def words(self) -> int:
-        """64-bit words in a key. The row comes first, then the column, and then any service."""
-        return (1, 1, 4, 1, 4, 2, 5, 2, 5)[self]
+        """64-bit words in a key. The row comes first, then the column, and then any last word."""
+        return (4 if self.links in (2, 4) else 1) + (not self.has_links)
+
+    @cached
+    def links(self) -> "Section":
+        """The section of an ordinary matrix that has the same keys, without their last word."""
+        return Section((0, 1, 2, 3, 4, 1, 2, 3, 4, 0, 1, 2, 3, 4, 0, 3, 4)[self])
 
     @property
-    def has_service(self) -> bool:
-        return self > Section.DST6
+    def has_links(self) -> bool:
+        """Whether it belongs to an ordinary matrix, whose keys have no last word."""
+        return self <= Section.DST6
+
+    @cached
+    def in_table(self) -> bool:
+        """Whether it belongs to the table, whose cells have four values."""
+        return self >= Section.UNADDRESSED_ROWS
+
+    @property
+    def has_minutes(self) -> bool:
+        return self >= Section.TAP_MINUTES
 
     @property
     def with_service(self) -> "Section":
         return Section((0, 5, 6, 7, 8)[self])
 
     @property
-    def without_service(self) -> "Section":
-        return Section(self - 4 * self.has_service)
+    def rows(self) -> "Section":
+        """The section of the table that has the rows of these links."""
+        return Section(Section.UNADDRESSED_ROWS + self.links)
+
+    @property
+    def minutes(self) -> "Section":
+        """The section of the table that has the minutes of this family's destinations."""
+        return Section((14, 15, 16, 15, 16)[self.links])
 
     @property
     def address_size(self) -> int:
@@ -58,11 +88,12 @@ class Section(IntEnum, metaclass=_OfLinks):
 
     @property
     def by_destination(self) -> bool:
-        return self in (3, 4, 7, 8)
+        return self.links > Section.SRC6
 
     @property
     def transposed(self) -> "Section":
-        return Section((0, 3, 4, 1, 2, 7, 8, 5, 6)[self])
+        """The other orientation. Minutes have only one."""
+        return Section((0, 3, 4, 1, 2, 7, 8, 5, 6, 9, 12, 13, 10, 11)[self])
 
     @cached
     def prefix(self) -> bytes:
@@ -77,6 +108,7 @@ class Section(IntEnum, metaclass=_OfLinks):
 
 
 ALL_SECTIONS = tuple(Section.__members__.values())
+TABLE_SECTIONS = tuple(section for section in ALL_SECTIONS if section.in_table)
 
 
 def addressed_sections(by_destination: bool) -> tuple[Section, Section]:

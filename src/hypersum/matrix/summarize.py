@@ -5,7 +5,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from hypersum.errors import InvariantError
-from hypersum.matrix.cells import Cells, Records, Words, check_sums
+from hypersum.matrix.cells import Cells, Hashing, Records, Words, check_sums
 from hypersum.matrix.keys import Section
 from hypersum.matrix.summary import NO_FLOORS, TOP, Floors, Ranking, Row, Rows, SectionSummary, Summary
 from hypersum.native import _loops
@@ -16,7 +16,7 @@ _RANKED = np.dtype([("value", "u8"), ("turn", "u8"), ("key", "u8", 4)])
 _TOP = np.dtype([("length", "u8"), ("to_beat", "u8"), ("size", "u8"), ("entries", _RANKED, TOP)])
 _LISTS = "by_count", "by_packets", "by_degree"
 OUTLINE = np.dtype(
-    [(name, "u8") for name in ("transposed", "cells", "packets", "fingerprint")]
+    [(name, "u8") for name in ("hashing", "cells", "packets", "fingerprint")]
     + [("histogram", "u8", 64), ("first", _ROW), ("last", _ROW)]
     + [(name, _TOP) for name in _LISTS]
 )
@@ -30,8 +30,8 @@ class Outlines(dict[Section, Records]):
 
     def __missing__(self, section: Section) -> Records:
         self[section] = outline = np.zeros(1, OUTLINE)
-        outline["transposed"] = section.by_destination
-        floors = [2**64] * 3 if section.has_service else self._floors.get(section, (0, 0, 0))
+        outline["hashing"] = Hashing.of(section)
+        floors = self._floors.get(section, (0, 0, 0)) if section.has_links else [2**64] * 3
         for name, floor in zip(_LISTS, floors, strict=True):
             outline[name]["length"], outline[name]["to_beat"] = self._top, max(0, floor - 1)
         return outline
@@ -44,7 +44,7 @@ class Outlines(dict[Section, Records]):
             and cells.keys[0].tolist() <= outline["last"]["key"][0, :words].tolist()
         ):
             raise InvariantError("cells were summarized out of key order")
-        check_sums(_loops.outline(words, cells.keys, cells.counts, outline))
+        check_sums(_loops.outline(words, cells.keys, cells.counts, outline, *cells.further))
 
     def summary(self) -> Summary:
         found = {section: outline[0] for section, outline in sorted(self.items())}
@@ -70,7 +70,7 @@ def fold_rows(cells: Cells) -> tuple[Words, Words, Words]:
 
 
 def section_summary(section: Section, outline: np.void) -> SectionSummary:
-    if section.has_service:  # Nothing ranks across services, and totals grow without a look at old cells.
+    if not section.has_links:  # Only links are ranked, and totals grow without a look at old cells.
         return SectionSummary.bare(*(int(outline[name]) for name in ("cells", "packets", "fingerprint")))
     size, histogram = section.address_size, outline["histogram"].tolist()
     while histogram and not histogram[-1]:

@@ -94,8 +94,9 @@ class Summary(Struct, frozen=True, array_like=True):
         return Summary({at: it.above(floors[at]) if at in floors else it for at, it in self.sections.items()})
 
     def total(self, by_destination: bool) -> tuple[int, int]:
-        """Packets and fingerprint of one orientation, with the unaddressed packets."""
-        parts = self._parts(at for at in self.sections if not at or at.by_destination == by_destination)
+        """Packets and fingerprint of one orientation, with the unaddressed packets and without minutes."""
+        rows = [at for at in self.sections if not at.has_minutes]
+        parts = self._parts(at for at in rows if not at.links or at.by_destination == by_destination)
         return sum(part.packets for part in parts), sum(part.fingerprint for part in parts) % 2**64
 
     @property
@@ -125,9 +126,6 @@ class Summary(Struct, frozen=True, array_like=True):
             if part.last:
                 rows.append(Rows.of(part.last))
         return _join_rows(rows)
-
-    def row_count(self, by_destination: bool) -> int:
-        return sum(self.rows(by_destination).histogram)
 
     def top_cells(self) -> list[tuple[bytes, bytes, int]]:
         """(source, destination, packets) of the largest addressed cells."""

@@ -7,7 +7,7 @@ tiles can share blocks. Damaged bytes raise `Corrupt`, and an intact tile of a n
 import struct
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from functools import lru_cache
 from itertools import groupby, pairwise
 from operator import attrgetter
@@ -18,10 +18,12 @@ import xxhash
 
 from hypersum.errors import Corrupt, InvariantError, Refused
 from hypersum.matrix.block import BLOCK_CELLS, Addends, Block, StoredBlock, encode_blocks
-from hypersum.matrix.cells import Cells
-from hypersum.matrix.keys import ALL_SECTIONS, FIRST, LAST
+from hypersum.matrix.cells import Cells, add
+from hypersum.matrix.keys import ALL_SECTIONS, FIRST, LAST, Section
+from hypersum.matrix.sieve import EVERY_ROW, Sieve
+from hypersum.matrix.table import COLUMNS
 
-FORMAT_VERSION = 1
+LINKS_VERSION, TABLE_VERSION = 1, 2  # Of the format. Only the second has the table's sections.
 CHUNK_BLOCKS = 8  # Decoded together: 1 MiB of IPv4 cells, which stays in a core's cache.
 ENCODED_TOGETHER = 48  # Blocks, each with up to 430 kB of scratch. Only what it fills is touched.
 
@@ -39,16 +41,21 @@ Read = Callable[[int, int], bytes | memoryview]  # (offset, size)
 class TileWriter:
     """Encodes chunks of cells as they come, in key order."""
 
-    def __init__(self) -> None:
-        self.cells = 0
+    def __init__(self, *, is_leaf: bool = False, block_words: int | None = None) -> None:
+        """`block_words` limits the words of a block's keys. A slice takes whole blocks."""
+        self.cells, self._is_leaf, self._block_words = 0, is_leaf, block_words
         self.blocks: list[StoredBlock] = []
 
     def write(self, cells: Cells) -> None:
         # Equal parts, so that no chunk leaves a tiny block behind.
-        count = -(-len(cells) // BLOCK_CELLS)
+        most = (
+            min(BLOCK_CELLS, self._block_words // cells.section.words) if self._block_words else BLOCK_CELLS
+        )
+        count = -(-len(cells) // most)
         for start in range(0, count, ENCODED_TOGETHER):
             cuts = [len(cells) * i // count for i in range(start, min(start + ENCODED_TOGETHER, count) + 1)]
-            self.extend(encode_blocks(cells[cuts[0] : cuts[-1]], [b - a for a, b in pairwise(cuts)]))
+            sizes = [b - a for a, b in pairwise(cuts)]
+            self.extend(encode_blocks(cells[cuts[0] : cuts[-1]], sizes, is_leaf=self._is_leaf))
 
     def extend(self, blocks: Iterable[StoredBlock]) -> None:
         for block, data in blocks:
@@ -61,21 +68,57 @@ class TileWriter:
         return assemble(self.blocks)
 
 
-def encode(cells: Iterable[Cells]) -> bytes:
-    """Make a tile of chunks in key order."""
-    writer = TileWriter()
+def encode(cells: Iterable[Cells], *, is_leaf: bool = False) -> bytes:
+    """Make a tile of chunks in key order.
+
+    A leaf of the table is read once and never copied, so only its strips are compressed.
+    """
+    writer = TileWriter(is_leaf=is_leaf)
     for chunk in cells:
         writer.write(chunk)
     return writer.finish()
 
 
-def decode(tile: bytes, lo: bytes = FIRST, hi: bytes = LAST) -> Iterator[Cells]:
-    """The tile's cells with keys in [lo, hi), as chunks in key order. No chunk is empty."""
+def decode(
+    tile: bytes, lo: bytes = FIRST, hi: bytes = LAST, *, columns: Collection[str] = COLUMNS
+) -> Iterator[Cells]:
+    """The tile's cells with keys in [lo, hi), as chunks in key order. No chunk is empty.
+
+    Of the table's further values, those that aren't among `columns` are skipped, and read as 0.
+    """
     for _, group in groupby(stored_blocks(tile, lo, hi), key=lambda stored: stored[0].first[0]):
         blocks = list(group)
         for start in range(0, len(blocks), CHUNK_BLOCKS):
-            if chunk := Addends([blocks[start : start + CHUNK_BLOCKS]]).sum(lo, hi):
+            if chunk := Addends([blocks[start : start + CHUNK_BLOCKS]], columns).sum(lo, hi):
                 yield chunk
+
+
+def decode_links(tile: bytes, lo: bytes, hi: bytes, column: str, sieve: Sieve = EVERY_ROW) -> Iterator[Cells]:
+    """One column of the table's rows in [lo, hi) that pass the sieve, added up by link and without zeros.
+
+    It is `table.links_of` for what `decode` gives, but reads less. Each link is in one chunk.
+    The bounds must lie between links. Minutes take no sieve.
+    """
+
+    def chunks() -> Iterator[Cells]:
+        for number, group in groupby(stored_blocks(tile, lo, hi), key=lambda stored: stored[0].first[0]):
+            run, own = list(group), Section(number)
+            bounds = [own.links.prefix + own.bound(bound) for bound in (lo, hi)]
+            for start in range(
+                0, len(run), CHUNK_BLOCKS
+            ):  # Two blocks may share a link, so each is an input.
+                inputs = [[one] for one in run[start : start + CHUNK_BLOCKS]]
+                yield Addends(inputs, [column], as_links=sieve).sum(*bounds)
+
+    held = None
+    for cells in filter(len, chunks()):
+        if held and held.key(-1) == cells.key(0):
+            cells.counts[:1], held = add([held[-1:], cells[:1]]).counts, held[:-1]
+        if held:
+            yield held
+        held = cells
+    if held:
+        yield held
 
 
 def slice_tile(read: Read, size: int, lo: bytes, hi: bytes) -> bytes:
@@ -147,9 +190,16 @@ def interleave(
 
 
 def _head(index: Sequence[Block | int]) -> bytes:
-    encoded = msgspec.msgpack.encode(index)
-    checksum = xxhash.xxh3_64_intdigest(encoded, seed=FORMAT_VERSION)
-    return _HEADER.pack(_MAGIC, FORMAT_VERSION, len(encoded), checksum) + encoded
+    encoded, version = msgspec.msgpack.encode(index), _version(index)
+    return (
+        _HEADER.pack(_MAGIC, version, len(encoded), xxhash.xxh3_64_intdigest(encoded, seed=version)) + encoded
+    )
+
+
+def _version(index: Sequence[Block | int]) -> int:
+    """The oldest that can hold these blocks."""
+    last = index[-1] if index else None
+    return TABLE_VERSION if isinstance(last, Block) and Section(last.first[0]).in_table else LINKS_VERSION
 
 
 def _overlapping(
@@ -178,9 +228,11 @@ def _read_index(read: Read, size: int) -> tuple[Sequence[Block], Sequence[int]]:
     encoded = read(_HEADER.size, min(index_size, size - _HEADER.size))
     if len(encoded) != index_size or xxhash.xxh3_64_intdigest(encoded, seed=version) != checksum:
         raise Corrupt("the tile's index fails its checksum")
-    if version != FORMAT_VERSION:
-        raise Refused(f"the tile has format {version} and this hypersum reads {FORMAT_VERSION}: upgrade it")
+    if not LINKS_VERSION <= version <= TABLE_VERSION:
+        raise Refused(f"the tile has format {version} and this hypersum reads {TABLE_VERSION}: upgrade it")
     index, offsets = (_parse_index if index_size < _SLICE_INDEX_BYTES else _cached_index)(bytes(encoded))
+    if version < _version(index):
+        raise Corrupt(f"the tile has rows of the table, which its format {version} can't hold")
     if offsets[-1] != size:
         raise Corrupt(f"the tile has {size} bytes, but its index describes {offsets[-1]}")
     return index, offsets

@@ -1,7 +1,7 @@
 """The native loops. Each checks its buffers' sizes, and a long one runs without the GIL.
 
-`words` is the width of a key: 1 or 4. A loop that returns a number of cells or rows returns a
-negative `matrix.cells.Stop` if it can't finish.
+`words` is the width of a key: 1, 2, 4 or 5. The table's further values, `Cells.more`, come last.
+A loop that returns a number of cells or rows returns a negative `matrix.cells.Stop` if it can't finish.
 """
 
 import numpy as np
@@ -9,7 +9,7 @@ import numpy.typing as npt
 
 _Words = npt.NDArray[np.uint64]
 _Bytes = bytes | memoryview
-_Run = tuple[int, _Words, _Words]  # Words, keys, counts.
+_Run = tuple[int, *tuple[_Words, ...]]  # Words, keys, counts, and in the table `more`.
 _Tables = tuple[bytes, ...]
 _Map = tuple[memoryview, int, int]  # A `matrix.index.Map`.
 _Room = npt.NDArray[np.uint8]
@@ -21,10 +21,14 @@ def add(out: _Run, spare: _Run, /, *parts: _Run) -> int:
 def sort(words: int, keys: _Words, counts: _Words, ranked: _Words, /, *out: _Words) -> int:
     """Sort and add cells. `out` is keys, counts, and scratch as large as both. No counts stand for 1 each.
 
+    For the table, `more` and the output's `more` follow, and the scratch has room for those too.
     `ranked` rises. Its low bits are positions, and its high bits never contradict the keys' order.
     """
 
 def sort_transposed(words: int, keys: _Words, counts: _Words, ranked: _Words, /, *out: _Words) -> int: ...
+def rank_words(words: int, keys: _Words, out: _Words, /) -> int:
+    """Write a word for each key of two words. Sorted, they are what `sort` takes as `ranked`."""
+
 def count_repeats(words: int, keys: _Words, counts: _Words, /) -> int:
     """Keep each of the sorted one-word keys once, in place, and write how often it came."""
 
@@ -37,8 +41,18 @@ def fetch_rows(words: int, rows: _Words, counts: _Words, out: _Words, out_counts
 def position(words: int, bound: bytes, keys: _Words, /) -> int:
     """How many of the sorted keys, as big-endian bytes, are below `bound`."""
 
-def fingerprint(words: int, keys: _Words, counts: _Words, /) -> int: ...
-def fingerprint_transposed(words: int, keys: _Words, counts: _Words, /) -> int: ...
+def fold_keys(words: int, keys: _Words, counts: _Words, change: _Words, /, *out: _Words) -> int:
+    """Set the first of two words and clear the second in each last word, and add neighbours with one key.
+
+    `out` is the output's keys and counts, `more`, and the output's `more`.
+    """
+
+def sum_links(words: int, keys: _Words, values: _Words, links: _Words, sums: _Words, /) -> int:
+    """Add the values of each link, leaving out zeros. With more values than keys, every third is taken."""
+
+def fingerprint(words: int, keys: _Words, counts: _Words, hashing: bytes, /, *more: _Words) -> int:
+    """`hashing` is one byte, a `matrix.cells.Hashing`."""
+
 def fingerprint_keys(words: int, keys: _Words, /) -> int: ...
 def fold_rows(words: int, keys: _Words, counts: _Words, ends: _Words, totals: _Words, /) -> int:
     """Write the running number of cells and of packets at the end of each row."""
@@ -46,13 +60,40 @@ def fold_rows(words: int, keys: _Words, counts: _Words, ends: _Words, totals: _W
 def sum_cells(words: int, keys: _Words, counts: _Words, ends: _Words, out: _Words, /) -> None:
     """Write a column for each pair of a first and a last key: its packets, cells and largest count."""
 
-def sum_rows(words: int, keys: _Words, counts: _Words, ends: _Words, out: _Words, /) -> None:
-    """The same with packets, cells, the most of each that one row has, and rows."""
+def sum_way(
+    words: int,
+    keys: _Words,
+    counts: _Words,
+    more: _Words,
+    inside: _Words,
+    sums: _Words,
+    taps: _Words,
+    uses: _Words,
+    hours: int,
+    port: int,
+    side: int,
+    /,
+) -> None: ...
+def survey(
+    words: int,
+    keys: _Words,
+    counts: _Words,
+    more: _Words,
+    inside: _Words,
+    units: _Words,
+    records: _Words,
+    heaps: _Words,
+    cuts: _Words,
+    by_destination: bool,
+    by_minute: bool,
+    /,
+) -> int:
+    """Write a `hunt.measures.Profile`'s records and cuts, and return how many records there are.
 
-def sum_new(words: int, keys: _Words, tags: _Words, ends: _Words, out: _Words, /) -> None:
-    """Add each `hunt.tables.New` of each day to the columns, given the days' union."""
+    `heaps` is room for two words for each record that a measure and a pair of sides may keep.
+    """
 
-def outline(words: int, keys: _Words, counts: _Words, out: _Records, /) -> int:
+def outline(words: int, keys: _Words, counts: _Words, out: _Records, /, *more: _Words) -> int:
     """Take cells into one `matrix.summarize.OUTLINE`, after those that it has."""
 
 def map_room(words: int, entries: int, /) -> int:
@@ -76,8 +117,8 @@ def grow_index(
 def overlay_maps(words: int, old: _Map, new: _Map, seed: int, room: _Room, /) -> tuple[int, tuple[int, int]]:
     """Write a map with the keys of both, in which the newer values win. Return as `grow_index` does."""
 
-def pack(words: int, keys: _Words, counts: _Words, plan: _Records, room: npt.NDArray[np.uint8], /) -> int:
-    """Write each planned block's tags, widths and bits to `room`, and fill in its `matrix.block.PLAN`.
+def pack(words: int, keys: _Words, counts: _Words, plan: _Records, room: _Room, /, *more: _Words) -> int:
+    """Write each planned block's streams to `room`, and fill in its `matrix.block.PLAN`.
 
     The plan ends with a block of no cells. If it or the room runs out, the result is `Stop.MORE`,
     and the next entry has the next key.
@@ -90,10 +131,11 @@ def sum_blocks(
     bounds: tuple[int, bytes, bytes],
     outputs: tuple[int, _Records, npt.NDArray[np.uint8], _Records],
     /,
-    *blocks: tuple[int, _Bytes, _Bytes, _Bytes, bytes, bytes],
+    *blocks: tuple[int, *tuple[_Bytes, ...]],
 ) -> int:
-    """Add untrusted blocks between the bounds. Each is its tags, widths, bits, first key and last key.
+    """Add untrusted blocks between the bounds. Each is its first key, last key, tags, widths and bits.
 
+    In the table, `matrix.row_block.expanded` says what follows the keys.
     8 spare bytes end the bits. Blocks in key order form one input, and `windows` and `spare` hold a
     block of each input. `outputs` are a plan, room and an outline, as for `pack` and `outline`. With an
     empty plan and an empty outline, the sum is left in `out` and its size returned. Otherwise `out`
@@ -128,8 +170,25 @@ def find(data: memoryview, wanted: bytes, at: int, /) -> int:
 def sift(words: int, table: _Words, keys: _Words, out: _Words, /) -> int:
     """Count each key as a repeat in `table`, which starts as zeros, or copy it to `out`. Returns how many."""
 
-def sift_services(words: int, table: _Words, packets: _Words, out: _Words, /) -> int:
-    """Add noted keys into `table`, which starts as zeros. Returns how many sums they pushed to `out`."""
+def table_prints(section: int, packets: _Words, /) -> tuple[int, int, int, int, int]:
+    """The last five fields of an `HourCount`, from noted keys."""
+
+def sift_tallies(section: int, table: _Words, packets: _Words, out: _Words, /) -> int:
+    """Add noted keys into `table`, which starts as zeros. Returns how many entries they pushed to `out`."""
+
+def gather_entries(words: int, entries: _Words, out: _Words, /) -> int:
+    """Copy the entries that aren't empty. Returns how many."""
+
+def sort_entries(words: int, entries: _Words, out: _Words, /) -> int:
+    """Put the entries into `out` in order, and overwrite them where they were. Returns how many."""
+
+def transpose_entries(words: int, entries: _Words, spare: _Words, /) -> int:
+    """Put sorted entries into the other orientation, in place. Returns how many are left."""
+
+def fold_entries(
+    words: int, into: int, hour: int, entries: _Words, keys: _Words, counts: _Words, more: _Words = ..., /
+) -> tuple[int, int]:
+    """Add sorted entries up into a `capture.piles.Fold`, until room runs out. Returns entries and cells."""
 
 def add_repeats(words: int, table: _Words, keys: _Words, counts: _Words, /) -> int:
     """Add the table's repeats to the counts of distinct keys. Returns their sum."""

@@ -15,7 +15,12 @@
      : (words) == 4 ? loop(4, __VA_ARGS__) \
      : (words) == 2 ? loop(2, __VA_ARGS__) \
                     : loop(5, __VA_ARGS__))
-/* The words that hold a key's addresses. Any further one is its service. */
+/* The same for a loop whose second parameter says whether the cells are the table's, which have more values. */
+#define FOR_SHAPE(loop, words, more, ...)        \
+    (!(more)        ? FOR_WIDTH(loop, words, false, __VA_ARGS__) \
+     : (words) == 2 ? loop(2, true, __VA_ARGS__) \
+                    : loop(5, true, __VA_ARGS__))
+/* The words that hold a key's addresses. Any further one is its last word: see matrix/table.py. */
 #define LINK_WORDS(words) ((words) < 4 ? 1 : 4)
 #define MAX_WORDS 5
 
@@ -30,6 +35,7 @@ typedef uint64_t u64;
 typedef struct {
     u64 *keys, *counts;
     size_t size;
+    u64 *more; /* In the table, MORE_VALUES for each key. Otherwise NULL. */
 } Run;
 
 /* Two runs being added: the first `i` cells of `a` and `j` of `b` have become the first `n` of `out`. */
@@ -37,6 +43,12 @@ typedef struct {
     Run a, b, out;
     size_t i, j, n;
 } Merge;
+
+/* Rows of the table with keys of two words, as they are sorted and merged. `ref` says where a row's values are. */
+typedef struct {
+    u64 *high, *low, *ref;
+    size_t size;
+} Order;
 
 /* The three streams of a block. `bits` must be followed by 8 bytes that belong to its buffer. */
 typedef struct {
@@ -48,7 +60,8 @@ typedef struct {
     size_t size;
 } Bytes;
 
-enum { BLOCK_CELLS = 8192, TOP = 1000, MAX_INPUTS = 64, SLACK = 32 };
+enum { BLOCK_CELLS = 8192, TOP = 1000, MAX_INPUTS = 64, SLACK = 32, MORE_VALUES = 3, ROW_STREAMS = 8 };
+enum { ROW_SLACK = 2048 }; /* What a block of the table takes at most, beside its rows. */
 enum { OVERFLOWED = -1, TOTAL_OVERFLOWED = -2, MALFORMED = -3, MORE = -4 }; /* matrix.cells.Stop */
 
 typedef struct {
@@ -65,18 +78,42 @@ typedef struct {
     u64 packets, degree, key[4];
 } Row;
 
+/* matrix.cells.Hashing: which fingerprint a section has. Minutes are only in the table. */
+enum { BY_SOURCE, BY_DESTINATION, TAP_MINUTES, DESTINATION_MINUTES };
+
 /* matrix.summarize.OUTLINE. `first` is set when that row ends. The histogram and the rows' tops have neither row. */
 typedef struct {
-    u64 transposed, cells, packets, fingerprint, histogram[64];
+    u64 hashing, cells, packets, fingerprint, histogram[64];
     Row first, last;
     Top by_count, by_packets, by_degree;
 } Outline;
+
+/* `bits` are to be set in each key's last word, in which those of `clear` must all be 0. */
+typedef struct {
+    u64 bits, clear;
+} Stamp;
+
+/* A block of the table. `bits` are all but its symbols. A stream of symbols that is empty reads as zeros. */
+typedef struct {
+    Bytes bits, symbols[ROW_STREAMS];
+    Stamp stamp;
+    u64 column; /* If it is read as links: the value that they get, where 0 is the packets. */
+    Bytes sieve; /* Unless it is empty, only the rows that pass it count: see matrix/sieve.py. */
+} StoredRows;
+
+/* A row passes if its last word has either value under its mask, and its hour and its tap are marked. */
+typedef struct __attribute__((packed)) {
+    struct { u64 mask, value; } patterns[2];
+    u64 hours;
+    uint8_t taps[]; /* At least one. The last stands for all further taps. */
+} Sieve;
 
 /* A block to read, and the big-endian keys that its index names. */
 typedef struct {
     Streams streams;
     size_t cells, bit_bytes;
     const uint8_t *first, *last;
+    StoredRows rows; /* In the table, in place of the streams. */
 } Stored;
 
 /* Blocks in key order. `left` is what hasn't been added of the one in `window`. */
@@ -105,22 +142,32 @@ typedef struct {
 #pragma GCC visibility push(hidden)
 int64_t add_parts(int words, const Run *parts, size_t count, Run out, Run spare);
 int64_t sort_ranked(int words, bool swapped, Run cells, const u64 *ranked, Run out, Run spare);
+int64_t add_rows(const Run *parts, size_t count, Run out, Run spare);
+int64_t sort_rows(bool swapped, Run rows, const u64 *ranked, Run out, Run spare);
+size_t rank_words(const u64 *keys, size_t size, u64 *out);
 size_t count_repeats(Run cells);
 size_t number_columns(Run cells, u64 *columns, u64 *rows);
 size_t fetch_rows(Run rows, Run out);
 size_t locate(int words, const u64 *keys, size_t size, Bytes bound);
-u64 fingerprint(int words, bool transposed, Run cells);
+int64_t fold_keys(int words, Run cells, Stamp change, Run out);
+int64_t sum_links(int words, Run cells, size_t stride, Run out);
+u64 fingerprint(int words, int hashing, Run cells);
 int64_t fold_rows(int words, Run cells, u64 *ends, u64 *totals);
 void enter(int words, Top *top, const u64 *key, u64 value); /* The value must be above `to_beat`. */
 bool outline(int words, Run cells, Outline *out);
 size_t pack_block(int words, Run cells, Streams out);
 bool unpack_block(int words, Streams in, size_t bit_bytes, Run out);
+size_t pack_rows(int words, Run rows, uint8_t *out);
+bool unpack_rows(int words, const StoredRows *block, Run out);
+int64_t unpack_links(int words, const Stored *block, Run out);
 int64_t pack_planned(int words, Run *cells, bool last, Packing *out, Outline *summary);
 int64_t sum_blocks(int words, const Summing *job, Input *inputs, size_t count, Packing *out);
 
 /* A vector loop takes what it can off the front of a plain loop's work, and that loop does the rest. */
 extern int vector_bits; /* 0, 256 or 512. */
 bool add_512(Merge *merge);
+bool merge_512(Order a, Order b, Order out);
+bool sort_few_512(Order rows, Order out);
 size_t fold_512(Run cells, u64 *ends, u64 *totals, size_t *rows, u64 *total);
 #pragma GCC visibility pop
 #ifdef __x86_64__
@@ -151,13 +198,28 @@ GENERIC bool rows_differ(int words, const u64 *a, const u64 *b) {
 }
 
 GENERIC Run slice(int words, Run run, size_t from, size_t to) {
-    return (Run){run.keys + from * words, run.counts + from, to - from};
+    return (Run){run.keys + from * words, run.counts + from, to - from,
+                 run.more ? run.more + from * MORE_VALUES : NULL};
 }
 
 GENERIC size_t copy(int words, Run from, Run to) {
     memmove(to.keys, from.keys, from.size * words * 8);
     memmove(to.counts, from.counts, from.size * 8);
+    if (from.more && to.more) memmove(to.more, from.more, from.size * MORE_VALUES * 8);
     return from.size;
+}
+
+GENERIC size_t size_of(const Run *parts, size_t count) {
+    size_t cells = 0;
+    for (size_t i = 0; i < count; i++) cells += parts[i].size;
+    return cells;
+}
+
+/* How many of two or more parts have half of their cells. */
+GENERIC size_t half_of(const Run *parts, size_t count) {
+    size_t cut = 1, cells = size_of(parts, count), below = parts[0].size;
+    while (cut + 1 < count && 2 * below + parts[cut].size < cells) below += parts[cut++].size;
+    return cut;
 }
 
 /* How many keys are below `key`. */
@@ -169,4 +231,15 @@ GENERIC size_t position(int words, const u64 *keys, size_t size, const u64 *key)
         else size = middle;
     }
     return lo;
+}
+
+GENERIC void write_key(int words, const u64 *key, uint8_t *out) {
+    for (int k = 0; k < words; k++) memcpy(out + 8 * k, &(u64){__builtin_bswap64(key[k])}, 8);
+}
+
+/* Whether some cells start and end with the keys that a block's index names. */
+GENERIC bool is_as_named(int words, Run cells, const Stored *block) {
+    uint8_t first[8 * MAX_WORDS], last[8 * MAX_WORDS];
+    write_key(words, cells.keys, first), write_key(words, cells.keys + words * (cells.size - 1), last);
+    return !memcmp(first, block->first, 8 * words) && !memcmp(last, block->last, 8 * words);
 }

@@ -1,4 +1,4 @@
-/* AVX2 twins of the three loops that gain most from it. They keep the same rules as those of matrix_avx512.c. */
+/* AVX2 twins of the loops that gain most from it. They keep the same rules as those of matrix_avx512.c. */
 #ifdef __x86_64__
 #pragma GCC target("avx2,bmi,bmi2")
 #include <immintrin.h>
@@ -105,6 +105,57 @@ size_t unpack_counts_256(const uint8_t *symbols, size_t pairs, Reader *reader, u
         r.at += ends >> 24;
     }
     *reader = r;
+    return i;
+}
+
+/* Eight words as their low and their high halves, in the order 0, 1, 4, 5, 2, 3, 6, 7. */
+typedef struct {
+    Halves low, high;
+} Parted;
+
+GENERIC Parted parted(const u64 *words) {
+    __m256 a = (__m256)AT(words), b = (__m256)AT(words + LANES);
+    return (Parted){(Halves)_mm256_shuffle_ps(a, b, 0x88), (Halves)_mm256_shuffle_ps(a, b, 0xdd)};
+}
+
+/* Without the bit below its leading one, a number can't round up to the next power of two. */
+GENERIC Halves half_lengths(Halves v) {
+    Halves exponent = (Halves)_mm256_cvtepi32_ps((__m256i)(v & ~(v >> 1))) >> 23; /* From 2^31 on it has a sign too. */
+    return (Halves)_mm256_min_epu32(_mm256_subs_epu16((__m256i)exponent, _mm256_set1_epi32(126)), _mm256_set1_epi32(32));
+}
+
+/* The symbols of a stretch of rows come first. Then only the few rows that have bits are visited. */
+size_t pack_strip_256(const u64 *values, const u64 *changes, size_t size, const Common *common, uint8_t *symbols,
+                      Writer *writer) {
+    enum { STRETCH = 64 };
+    Halves lows[4], highs[4];
+    for (int slot = 0; slot < COMMON_VALUES; slot++)
+        lows[slot / 8][slot % 8] = common->values[slot], highs[slot / 8][slot % 8] = common->values[slot] >> 32;
+    Writer w = *writer;
+    size_t i = 0;
+    for (; i + STRETCH <= size; i += STRETCH) {
+        u64 with_bits = 0;
+        for (size_t k = 0; k < STRETCH; k += 2 * LANES) {
+            Parted value = parted(values + i + k), change = parted(changes + i + k);
+            Halves hash = (value.low ^ value.high) * SLOT_FACTOR, first = hash >> 28, second = hash >> 24 & 15;
+#define IS_IN(at, slot)                                                 \
+    (Halves)((__builtin_shuffle(lows[at], lows[at + 1], slot) == value.low) & \
+             (__builtin_shuffle(highs[at], highs[at + 1], slot) == value.high))
+            Halves in_first = IS_IN(0, first), known = (in_first | IS_IN(2, second)) & (Halves)((value.low | value.high) != 0);
+            Halves is_short = (Halves)(change.high == 0);
+            Halves length = half_lengths(change.high | (change.low & is_short)) + (32 & ~is_short);
+            Halves slot = (Halves)choose((Signed)in_first, (Lanes)first, (Lanes)(16 + second));
+            __m256i symbol = _mm256_permute4x64_epi64((__m256i)choose((Signed)known, (Lanes)(FIRST_COMMON + slot), (Lanes)length), 0xd8);
+            __m128i shorts = _mm_packus_epi32(_mm256_castsi256_si128(symbol), _mm256_extracti128_si256(symbol, 1));
+            _mm_storeu_si64(symbols + i + k, _mm_packus_epi16(shorts, shorts));
+            with_bits |= (u64)_mm256_movemask_ps((__m256)((Halves)symbol - 2 < FIRST_COMMON - 2)) << k;
+        }
+        for (; with_bits; with_bits &= with_bits - 1) {
+            u64 at = i + __builtin_ctzll(with_bits), width = symbols[at] - 1;
+            put(1, &w, low_bits(changes[at], width), width);
+        }
+    }
+    *writer = w;
     return i;
 }
 #endif

@@ -136,9 +136,16 @@ size_t pack_counts_512(const u64 *counts, size_t pairs, uint8_t *symbols, Writer
 
 GENERIC bool can_get(Reader r) { return r.at / 8 + 64 <= r.size; }
 
+/* The 64 bytes from the next bit on. Past the end of its stream a reader gets zeros. */
+GENERIC Lanes next_bytes(Reader r) {
+    if (can_get(r)) return AT(r.bits + r.at / 8);
+    size_t at = least(r.at / 8, r.size);
+    return (Lanes)_mm512_maskz_loadu_epi8(_bzhi_u64(-1, r.size - at), r.bits + at);
+}
+
 /* Eight fields of up to 63 bits lie within the 64 bytes that start with the first. Each gets a leading 1. */
 GENERIC Lanes get(Reader *r, Lanes widths) {
-    Lanes bits = AT(r->bits + r->at / 8), ends = running_sums(widths), starts = ends - widths + r->at % 8,
+    Lanes bits = next_bytes(*r), ends = running_sums(widths), starts = ends - widths + r->at % 8,
           lead = ALL(1) << widths;
     Lanes values = pick(bits, starts / 64) >> starts % 64 | up(pick(bits, starts / 64 + 1), 64 - starts % 64);
     r->at += ends[7];
@@ -202,12 +209,51 @@ size_t unpack_keys_512(int words, const uint8_t *tags, Reader *r, Run out) {
 size_t unpack_counts_512(const uint8_t *symbols, size_t pairs, Reader *reader, u64 *counts) {
     Reader r = *reader;
     size_t i = 0;
-    for (; i + LANES <= pairs && can_get(r); i += LANES) {
+    for (; i + LANES <= pairs; i += LANES) {
         Lanes symbol = from_bytes(symbols + i), a_width = symbol % 16;
         if (MASK(eq, symbol, ALL(LARGE_COUNTS))) break;
         Lanes both = get(&r, a_width + symbol / 16), b = both >> a_width, a = both ^ (b ^ 1) << a_width;
         AT(counts + 2 * i) = __builtin_shuffle(a, b, LANE / 2 + LANE % 2 * 8);
         AT(counts + 2 * i + LANES) = __builtin_shuffle(a, b, LANE / 2 + LANE % 2 * 8 + 4);
+    }
+    *reader = r;
+    return i;
+}
+
+/* One of the 16 values that start at `values`. */
+GENERIC Lanes look_up(const u64 *values, Lanes slots) {
+    return __builtin_shuffle(AT(values), AT(values + LANES), slots);
+}
+
+size_t pack_strip_512(const u64 *values, const u64 *changes, size_t size, const Common *shared, uint8_t *symbols,
+                      Writer *w) {
+    u64 sums[1 + BLOCK_CELLS + LANES];
+    const Common common = *shared;
+    Putting p = start_putting(w, sums);
+    size_t i = 0;
+    for (; i + LANES <= size; i += LANES) {
+        Lanes value = AT(values + i), hash = (Lanes)_mm512_mul_epu32((__m512i)(value ^ value >> 32), (__m512i)ALL(SLOT_FACTOR));
+        Lanes first = hash >> 28 & 15, second = 16 | (hash >> 24 & 15);
+        __mmask8 in_first = MASK(eq, look_up(common.values, first), value);
+        __mmask8 known = (in_first | MASK(eq, look_up(common.values + 16, second), value)) & MASK(neq, value, ALL(0));
+        Lanes change = choose(known, ALL(0), AT(changes + i)), length = 64 - leading_zeros(change);
+        to_bytes(symbols + i, choose(known, FIRST_COMMON + choose(in_first, first, second), length));
+        put_lanes(&p, change ^ up(ALL(1), length - 1), higher(length, ALL(1)) - 1);
+    }
+    finish_putting(p, sums, w);
+    return i;
+}
+
+size_t unpack_strip_512(const uint8_t *symbols, size_t size, const Common *shared, Reader *reader, u64 *values) {
+    const Common common = *shared;
+    Reader r = *reader;
+    size_t i = 0;
+    for (; i + LANES <= size; i += LANES) {
+        Lanes symbol = from_bytes(symbols + i), slot = symbol - FIRST_COMMON;
+        if (RARELY(MASK(ge, symbol, ALL(FIRST_COMMON + COMMON_VALUES)))) break;
+        __mmask8 changed = MASK(lt, symbol - 1, ALL(FIRST_COMMON - 1));
+        Lanes known = choose(MASK(lt, slot, ALL(16)), look_up(common.values, slot), look_up(common.values + 16, slot));
+        AT(values + i) = choose(changed, get(&r, only(changed, symbol - 1)), only(MASK(neq, symbol, ALL(0)), known));
     }
     *reader = r;
     return i;
@@ -243,6 +289,73 @@ bool add_512(Merge *merge) {
     bool parted = i && j < b.size && a.keys[i - 1] == b.keys[j];
     merge->i = i - parted, merge->j = j, merge->n = n - parted;
     return overflowed;
+}
+
+typedef struct {
+    Lanes high, low, ref;
+} Rows;
+
+GENERIC __mmask8 is_below(Rows a, Rows b) {
+    __mmask8 lower_low = MASK(lt, a.low, b.low);
+    return _mm512_mask_cmple_epu64_mask(lower_low, (__m512i)a.high, (__m512i)b.high) | MASK(lt, a.high, b.high);
+}
+
+GENERIC Rows picked(Rows rows, Lanes which) {
+    return (Rows){pick(rows.high, which), pick(rows.low, which), pick(rows.ref, which)};
+}
+
+GENERIC Rows chosen(__mmask8 where, Rows yes, Rows no) {
+    return (Rows){choose(where, yes.high, no.high), choose(where, yes.low, no.low), choose(where, yes.ref, no.ref)};
+}
+
+/* As `exchange`, for any lane whose number differs in the bits of `flipped`. */
+GENERIC Rows exchanged(Rows rows, unsigned flipped, __mmask8 upper) {
+    Rows other = picked(rows, LANE ^ flipped);
+    __mmask8 swaps = is_below(other, rows) & ~upper;
+    return chosen(swaps | (flipped & (flipped - 1) ? is_below(rows, other) & upper : swaps << flipped), other, rows);
+}
+
+GENERIC void put_rows(Rows rows, Order out, size_t at, size_t size) {
+#define PUT_SOME(words) _mm512_mask_storeu_epi64(out.words + at, _bzhi_u32(255, size), (__m512i)rows.words)
+    PUT_SOME(high), PUT_SOME(low), PUT_SOME(ref);
+}
+
+/* The 8 rows from `at` on. Those past the end have the highest key there is. */
+GENERIC Rows rows_at(Order order, size_t at) {
+    if (!RARELY(at + LANES > order.size)) return (Rows){AT(order.high + at), AT(order.low + at), AT(order.ref + at)};
+    __mmask8 real = _bzhi_u32(255, order.size - at);
+#define REST(words) (Lanes) _mm512_mask_loadu_epi64((__m512i)ALL(-1), real, (words) + at)
+    return (Rows){REST(order.high), REST(order.low), REST(order.ref)};
+}
+
+/* Take the lowest 8 rows of two runs, in order. */
+GENERIC Rows merge_step(Order a, size_t *i, Order b, size_t *j) {
+    Rows x = rows_at(a, *i), y = picked(rows_at(b, *j), 7 - LANE);
+    __mmask8 from_b = is_below(y, x);
+    *i += LANES - __builtin_popcount(from_b), *j += __builtin_popcount(from_b);
+    return exchanged(exchanged(exchanged(chosen(from_b, y, x), 4, 0xf0), 2, 0xcc), 1, 0xaa);
+}
+
+/* Merge two runs without adding. No row may have the highest key there is. */
+bool merge_512(Order a, Order b, Order out) {
+    size_t i = 0, j = 0, n = 0, size = a.size + b.size;
+    for (; n + LANES <= size; n += LANES) {
+        Rows rows = merge_step(a, &i, b, &j);
+        AT(out.high + n) = rows.high, AT(out.low + n) = rows.low, AT(out.ref + n) = rows.ref;
+    }
+    if (n < size) put_rows(merge_step(a, &i, b, &j), out, n, size - n);
+    return true;
+}
+
+/* Sort up to 8 rows, unless one has the highest key there is. */
+bool sort_few_512(Order order, Order out) {
+    Rows rows = rows_at(order, 0);
+    if (MASK(eq, rows.high & rows.low, ALL(-1)) & _bzhi_u32(255, order.size)) return false;
+    rows = exchanged(rows, 1, 0xaa);
+    if (order.size > 2) rows = exchanged(exchanged(rows, 3, 0xcc), 1, 0xaa);
+    if (order.size > 4) rows = exchanged(exchanged(exchanged(rows, 7, 0xf0), 2, 0xcc), 1, 0xaa);
+    put_rows(rows, out, 0, order.size);
+    return true;
 }
 
 /* Stops before a sum could overflow, and before the last cell. */

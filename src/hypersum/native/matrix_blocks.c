@@ -1,10 +1,6 @@
 /* Stored blocks to their sum's blocks. A cell is unpacked, added, outlined and packed while it is in cache. */
 #include "matrix.h"
 
-static void write_key(int words, const u64 *key, uint8_t *out) {
-    for (int k = 0; k < words; k++) memcpy(out + 8 * k, &(u64){__builtin_bswap64(key[k])}, 8);
-}
-
 /* Pack the blocks that `*cells` fills, and if `last` also the rest. Leaves what is over in `*cells`.
  * Returns MORE if it has to stop, since the plan or the room has run out. */
 int64_t pack_planned(int words, Run *cells, bool last, Packing *out, Outline *summary) {
@@ -12,10 +8,13 @@ int64_t pack_planned(int words, Run *cells, bool last, Packing *out, Outline *su
         Run block = slice(words, *cells, 0, least(cells->size, out->plan->cells));
         size_t tags = words * (block.size - 1), widths = (block.size + 1) / 2;
         write_key(words, block.keys, out->plan->first);
-        if (!block.size || out->room.size < block.size * (9 * words + 10) + SLACK) return MORE;
+        size_t most = block.size * (9 * words + 10) + SLACK + (block.more ? 46 * block.size + ROW_SLACK : 0);
+        if (!block.size || out->room.size < most) return MORE;
         if (summary && !outline(words, block, summary)) return TOTAL_OVERFLOWED;
         uint8_t *at = out->room.data;
-        out->plan->size = tags + widths + pack_block(words, block, (Streams){at, at + tags, at + tags + widths});
+        out->plan->size = block.more
+                              ? pack_rows(words, block, at)
+                              : tags + widths + pack_block(words, block, (Streams){at, at + tags, at + tags + widths});
         out->plan->cells = block.size;
         write_key(words, block.keys + words * (block.size - 1), out->plan->last);
         out->room = (Bytes){at + out->plan->size, out->room.size - out->plan->size};
@@ -24,11 +23,12 @@ int64_t pack_planned(int words, Run *cells, bool last, Packing *out, Outline *su
     return 0;
 }
 
-static bool unpack_checked(int words, const Stored *block, Run out) {
-    uint8_t first[8 * MAX_WORDS], last[8 * MAX_WORDS];
-    if (!unpack_block(words, block->streams, block->bit_bytes, out)) return false;
-    write_key(words, out.keys, first), write_key(words, out.keys + words * (out.size - 1), last);
-    return !memcmp(first, block->first, 8 * words) && !memcmp(last, block->last, 8 * words);
+/* Returns how many cells it has written. */
+static int64_t unpack_checked(int words, const Stored *block, Run out) {
+    if (block->rows.bits.data && !out.more) return unpack_links(words, block, out);
+    bool read =
+        out.more ? unpack_rows(words, &block->rows, out) : unpack_block(words, block->streams, block->bit_bytes, out);
+    return read && is_as_named(words, out, block) ? (int64_t)out.size : MALFORMED;
 }
 
 int64_t sum_blocks(int words, const Summing *job, Input *inputs, size_t count, Packing *out) {
@@ -39,8 +39,9 @@ int64_t sum_blocks(int words, const Summing *job, Input *inputs, size_t count, P
         for (Input *input = inputs; input < inputs + count; input++) {
             for (; !input->left.size && input->next < input->end; input->next++) {
                 Run cells = slice(words, input->window, 0, input->next->cells);
-                if (!unpack_checked(words, input->next, cells)) return MALFORMED;
-                size_t to = locate(words, cells.keys, cells.size, job->hi);
+                int64_t size = unpack_checked(words, input->next, cells);
+                if (size < 0) return size;
+                size_t to = locate(words, cells.keys, size, job->hi);
                 input->left = slice(words, cells, locate(words, cells.keys, to, job->lo), to);
             }
             if (!input->left.size) continue;

@@ -4,8 +4,6 @@
 enum { PLAIN_PAIRS = 16 }; /* Coded here, wherever a vector loop stops. */
 enum { SLOT_BITS = 13, WIDE_SLOT_BITS = 16 }; /* Wide keys have four times the words to remember. */
 
-GENERIC u64 low_bits(u64 value, u64 width) { return value & (((u64)1 << width) - 1); }
-
 GENERIC uint32_t slot_of(int words, u64 word, u64 k) {
     if (words == 1) return (uint32_t)word * (uint32_t)(GOLDEN >> 32) >> (32 - SLOT_BITS);
     return (word + k) * GOLDEN >> (64 - WIDE_SLOT_BITS);
@@ -21,39 +19,11 @@ GENERIC uint8_t pack_word(int words, const u64 *at, u64 earlier, u64 distance, u
     /* Two words of one cell can share a slot. The distance is then -1, which never wins. */
     u64 repeats = -(u64)((((word ^ earlier) & copied(words)) == 0) & (repeat < change));
     u64 value = change ^ ((repeat ^ change) & repeats), width = top_bit(value), any = value != 0;
-    put(words == 2 ? 1 : words, w, value ^ any << width, width), *differs |= -(u64)(word != above);
+    put(words, w, value ^ any << width, width), *differs |= -(u64)(word != above);
     return (skipped_tags(kind) & repeats) + width + any;
 }
 
-/* Every other key with a service is a *twin*, which is one above the key before it: see matrix/services.py.
- * Its tags are these, and it takes no bits. So it is passed over, which halves the work. */
-#define TWIN_TAGS(words) ((const uint8_t[MAX_WORDS]){[MAX_WORDS - 1] = 1} + MAX_WORDS - (words))
-
-GENERIC void pack_twinned_keys(int words, Run cells, uint8_t *restrict tags, Writer *writer) {
-    uint16_t seen_at[1 << SLOT_BITS] = {0};
-    Writer w = *writer;
-    for (size_t cell = 1; cell < cells.size; cell++, tags += words) {
-        const u64 *key = cells.keys + cell * words;
-        u64 unlike = 0, differs = 0;
-        for (int k = 0; k < words; k++) unlike |= key[k] - key[k - words] - (k == words - 1);
-        if (!unlike) {
-            memcpy(tags, TWIN_TAGS(words), words);
-            continue;
-        }
-#pragma GCC unroll 5
-        for (int k = 0; k < words; k++) {
-            uint16_t *slot = seen_at + (slot_of(words, key[k], k) >> (WIDE_SLOT_BITS - SLOT_BITS));
-            bool is_link = words == 2 && !k; /* A sorted word repeats none but the one above. */
-            u64 seen = is_link ? 0 : *slot, earlier = is_link ? ~key[k] : cells.keys[seen * words + k];
-            if (!is_link) *slot = cell;
-            tags[k] = pack_word(words, key + k, earlier, cell - 1 - seen, &differs, &w);
-        }
-    }
-    *writer = w;
-}
-
 GENERIC void pack_keys(int words, Run cells, uint8_t *restrict tags, Writer *writer) {
-    if (words != LINK_WORDS(words)) return pack_twinned_keys(words, cells, tags, writer);
     uint16_t seen_at[1 << WIDE_SLOT_BITS];
     uint32_t slots[BATCH];
     Lookback back;
@@ -69,7 +39,9 @@ GENERIC void pack_keys(int words, Run cells, uint8_t *restrict tags, Writer *wri
             seen_at[slot] = (start + i) / words, back.cells[i] = seen;
             back.words[i] = cells.keys[seen * words + i % words];
         }
-        size_t done = EITHER_VECTORS(pack_keys, words, cells.keys, start, size, &back, tags, writer);
+        size_t done = words != LINK_WORDS(words)
+                          ? 0
+                          : EITHER_VECTORS(pack_keys, words, cells.keys, start, size, &back, tags, writer);
         Writer w = *writer;
         for (size_t at = done; at < size; at += words) {
             u64 differs = 0;
@@ -93,37 +65,23 @@ GENERIC uint8_t pack_pair(u64 a, u64 b, Writer *w) {
     return a_width | b_width << 4;
 }
 
+CLONED void pack_counts(const u64 *counts, size_t size, uint8_t *widths, Writer *writer) {
+    for (size_t i = 0, pairs = size / 2; i < pairs;) {
+        i += EITHER_VECTORS(pack_counts, counts + 2 * i, pairs - i, widths + i, writer);
+        Writer w = *writer;
+        for (size_t end = least(i + PLAIN_PAIRS, pairs); i < end; i++)
+            widths[i] = pack_pair(counts[2 * i], counts[2 * i + 1], &w);
+        *writer = w;
+    }
+    if (size % 2) widths[size / 2] = pack_pair(counts[size - 1], counts[size - 1], writer);
+}
+
 CLONED size_t pack_block(int words, Run cells, Streams out) {
     Writer writer = {(uint8_t *)memcpy(out.bits, cells.keys, 8 * words) + 8 * words, 0, 0};
     FOR_WIDTH(pack_keys, words, cells, out.tags, &writer);
-    for (size_t i = 0, pairs = cells.size / 2; i < pairs;) {
-        i += EITHER_VECTORS(pack_counts, cells.counts + 2 * i, pairs - i, out.widths + i, &writer);
-        Writer w = writer;
-        for (size_t end = least(i + PLAIN_PAIRS, pairs); i < end; i++)
-            out.widths[i] = pack_pair(cells.counts[2 * i], cells.counts[2 * i + 1], &w);
-        writer = w;
-    }
-    u64 last = cells.counts[cells.size - 1];
-    if (cells.size % 2) out.widths[cells.size / 2] = pack_pair(last, last, &writer);
+    pack_counts(cells.counts, cells.size, out.widths, &writer);
     return writer.at - out.bits + (writer.fill > 0);
 }
-
-/* The next 57 bits or more. Past the end of its stream a reader gets zeros, and the final check notices. */
-GENERIC u64 peek(const Reader *r, size_t skipped) {
-    u64 word = 0, at = r->at + skipped;
-    if (!RARELY(at / 8 > r->size)) memcpy(&word, r->bits + at / 8, 8);
-    return word >> at % 8;
-}
-
-/* `mask` has `width` ones. As in `put`, wide keys take two steps and no branch. */
-GENERIC u64 get(int words, Reader *r, u64 width, u64 mask) {
-    u64 word = peek(r, 0);
-    if (words > 1 || RARELY(width > 56)) word |= peek(r, 32) << 32;
-    r->at += width;
-    return word & mask;
-}
-
-GENERIC u64 get_low(Reader *r, u64 width) { return get(1, r, width, low_bits(-1, width)); }
 
 /* What a tag stands for, with its masks worked out. */
 typedef struct {
@@ -147,6 +105,10 @@ __attribute__((constructor)) static void work_out_meanings(void) {
     }
 }
 
+/* Every other key of a stored day's services is a *twin*, which is one above the key before it: see
+ * matrix/services.py. Its tags are these, and it takes no bits. So it is passed over, which halves the work. */
+#define TWIN_TAGS(words) ((const uint8_t[MAX_WORDS]){[MAX_WORDS - 1] = 1} + MAX_WORDS - (words))
+
 GENERIC bool unpack_keys(int words, const uint8_t *tags, Reader *r, Run out, size_t cell) {
     u64 key[MAX_WORDS];
     memcpy(key, out.keys + (cell - 1) * words, 8 * words);
@@ -162,7 +124,7 @@ GENERIC bool unpack_keys(int words, const uint8_t *tags, Reader *r, Run out, siz
 #pragma GCC unroll 4
         for (int i = 0; i < words; i++) {
             const Meaning *tag = meanings + *tags++;
-            u64 value = get(words, r, tag->width, tag->mask) + tag->lead, repeats = tag->repeats;
+            u64 value = take(words, r, tag->width, tag->mask) + tag->lead, repeats = tag->repeats;
             u64 from = (cell - 1 - (value & tag->distance_mask)) & repeats, mask = repeats & copied(words);
             if (RARELY(from >= cell)) return false;
             u64 change = words == 1 ? value >> tag->distance_width << tag->row_shift : value;
@@ -190,6 +152,20 @@ GENERIC void unpack_pair(u64 widths, Reader *r, u64 *out) {
     }
 }
 
+CLONED void unpack_counts(const uint8_t *widths, size_t size, Reader *reader, u64 *counts) {
+    for (size_t i = 0, pairs = size / 2; i < pairs;) {
+        i += EITHER_VECTORS(unpack_counts, widths + i, pairs - i, reader, counts + 2 * i);
+        Reader r = *reader;
+        for (size_t end = least(i + PLAIN_PAIRS, pairs); i < end; i++) unpack_pair(widths[i], &r, counts + 2 * i);
+        *reader = r;
+    }
+    if (size % 2) {
+        u64 twice[2];
+        unpack_pair(widths[size / 2], reader, twice);
+        counts[size - 1] = twice[0];
+    }
+}
+
 CLONED bool unpack_block(int words, Streams in, size_t bit_bytes, Run out) {
     if (bit_bytes < 8 * (size_t)words) return false;
     memcpy(out.keys, in.bits, 8 * words);
@@ -197,17 +173,7 @@ CLONED bool unpack_block(int words, Streams in, size_t bit_bytes, Run out) {
     size_t cell = 1 + (words != LINK_WORDS(words) ? 0 : VECTORS(unpack_keys_512(words, in.tags, &reader, out)));
     Reader r = reader; /* A copy whose address stays here can stay in registers. */
     if (!FOR_WIDTH(unpack_keys, words, in.tags, &r, out, cell)) return false;
-    for (size_t i = 0, pairs = out.size / 2; i < pairs;) {
-        reader = r;
-        i += EITHER_VECTORS(unpack_counts, in.widths + i, pairs - i, &reader, out.counts + 2 * i);
-        r = reader;
-        for (size_t end = least(i + PLAIN_PAIRS, pairs); i < end; i++)
-            unpack_pair(in.widths[i], &r, out.counts + 2 * i);
-    }
-    if (out.size % 2) {
-        u64 twice[2];
-        unpack_pair(in.widths[out.size / 2], &r, twice);
-        out.counts[out.size - 1] = twice[0];
-    }
-    return (r.at + 7) / 8 == bit_bytes;
+    reader = r;
+    unpack_counts(in.widths, out.size, &reader, out.counts);
+    return (reader.at + 7) / 8 == bit_bytes;
 }

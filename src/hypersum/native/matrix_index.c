@@ -266,7 +266,7 @@ GENERIC int64_t grow(int words, Growth *job) {
         }
         bool is_last = start + CHUNK >= all.size;
         if (!grow_rows(words, job, &row_writer, &rows, row + is_last, is_last)) return MALFORMED;
-        out->fingerprint += fingerprint(words, out->transposed, cells);
+        out->fingerprint += fingerprint(words, out->hashing, cells);
     }
     out->packets = packets, out->cells = fresh;
     return overflowed ? TOTAL_OVERFLOWED : end_map(words, &cell_writer) && end_map(words, &row_writer) ? 0 : MALFORMED;

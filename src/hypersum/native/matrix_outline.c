@@ -24,9 +24,32 @@ GENERIC u64 sum_hashes(int words, bool transposed, Run cells) {
     return sum;
 }
 
-CLONED u64 fingerprint(int words, bool transposed, Run cells) {
+GENERIC u64 odd(u64 x) { return mix(x) | 1; }
+
+/* The table's fingerprint, which changes with every field and every value. docs/formats.md defines it. */
+GENERIC u64 sum_terms(int words, int hashing, Run cells) {
+    u64 sum = 0;
+    for (size_t i = 0; i < cells.size; i++) {
+        const u64 *key = cells.keys + i * words, *more = cells.more + i * MORE_VALUES, last = key[words - 1];
+        u64 hash = 0, weight = cells.counts[i];
+        for (int k = 0; k < MORE_VALUES; k++) weight += odd((u64)1 << (32 + k)) * more[k];
+        for (int k = 0; k < words - 1; k++)
+            hash = mix(hash ^ (hashing != BY_DESTINATION ? key[k] : words == 2 ? *key << 32 | *key >> 32 : key[k ^ 2]));
+        if (hashing < TAP_MINUTES)
+            sum += weight * mix(hash ^ last >> 21) * odd(1 << 16 | (last >> 5 & 0xffff)) * odd(last & 31);
+        else sum += weight * (hashing == TAP_MINUTES ? 1 : hash) * odd((1 << 16) + (last >> 11)) * odd(last & 0x7ff);
+    }
+    return sum;
+}
+
+#define TERMS(kind) (words == 2 ? sum_terms(2, kind, cells) : sum_terms(5, kind, cells))
+
+CLONED u64 fingerprint(int words, int hashing, Run cells) {
+    if (cells.more && hashing >= TAP_MINUTES)
+        return hashing == TAP_MINUTES ? TERMS(TAP_MINUTES) : TERMS(DESTINATION_MINUTES);
+    if (cells.more) return hashing ? TERMS(BY_DESTINATION) : TERMS(BY_SOURCE);
     if (!cells.counts) return FOR_WIDTH(sum_hashes, words, false, cells);
-    return transposed ? FOR_WIDTH(sum_hashes, words, true, cells) : FOR_WIDTH(sum_hashes, words, false, cells);
+    return hashing ? FOR_WIDTH(sum_hashes, words, true, cells) : FOR_WIDTH(sum_hashes, words, false, cells);
 }
 
 GENERIC int64_t fold(int words, Run cells, u64 *ends, u64 *totals) {
@@ -115,7 +138,21 @@ static bool outline_links(int words, Run cells, Outline *out) {
     return true;
 }
 
+/* The table has only totals. The halves of the counts are added apart, which vectorizes. */
+GENERIC bool outline_table(int words, Run cells, Outline *out) {
+    for (size_t start = 0; start < cells.size; start += FOLD_CELLS) {
+        Run batch = slice(words, cells, start, least(start + FOLD_CELLS, cells.size));
+        u64 low = 0, high = 0;
+        for (size_t i = 0; i < batch.size; i++) low += (uint32_t)batch.counts[i], high += batch.counts[i] >> 32;
+        unsigned __int128 packets = ((unsigned __int128)high << 32) + low + out->packets;
+        if (packets >> 64) return false;
+        out->packets = packets, out->cells += batch.size, out->fingerprint += fingerprint(words, out->hashing, batch);
+    }
+    return true;
+}
+
 CLONED bool outline(int words, Run cells, Outline *restrict out) {
+    if (cells.more) return outline_table(words, cells, out);
     if (words != LINK_WORDS(words)) return outline_links(words - 1, cells, out);
     u64 ends[1 + FOLD_CELLS], totals[1 + FOLD_CELLS];
     for (size_t start = 0; start < cells.size; start += FOLD_CELLS) {
@@ -135,7 +172,7 @@ CLONED bool outline(int words, Run cells, Outline *restrict out) {
         for (size_t i = 0; i < batch.size && largest > out->by_count.to_beat; i++)
             if (batch.counts[i] > out->by_count.to_beat)
                 enter(words, &out->by_count, batch.keys + i * words, batch.counts[i]);
-        out->cells += batch.size, out->fingerprint += fingerprint(words, out->transposed, batch);
+        out->cells += batch.size, out->fingerprint += fingerprint(words, out->hashing, batch);
     }
     return true;
 }

@@ -4,7 +4,7 @@
 
 extern PyMethodDef matrix_methods[], walk_methods[], repeats_methods[], text_methods[], handover_methods[];
 extern PyMethodDef parity_methods[], packets_methods[], recipe_methods[], recipe_zstd_methods[], recipe_gzip_methods[];
-extern PyMethodDef ranges_methods[], index_methods[];
+extern PyMethodDef ranges_methods[], survey_methods[], index_methods[], tallies_methods[], entries_methods[];
 
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_loops", NULL, -1, matrix_methods};
 
@@ -12,6 +12,8 @@ PyMODINIT_FUNC PyInit__loops(void) {
     PyObject *module = PyModule_Create(&definition);
     if (module && PyModule_AddFunctions(module, walk_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, repeats_methods) < 0) Py_CLEAR(module);
+    if (module && PyModule_AddFunctions(module, tallies_methods) < 0) Py_CLEAR(module);
+    if (module && PyModule_AddFunctions(module, entries_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, text_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, handover_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, parity_methods) < 0) Py_CLEAR(module);
@@ -21,5 +23,6 @@ PyMODINIT_FUNC PyInit__loops(void) {
     if (module && PyModule_AddFunctions(module, recipe_gzip_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, index_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, ranges_methods) < 0) Py_CLEAR(module);
+    if (module && PyModule_AddFunctions(module, survey_methods) < 0) Py_CLEAR(module);
     return module;
 }

@@ -6,7 +6,7 @@
 
 typedef const uint8_t *Bytes;
 /* capture.records.DETAIL */
-typedef struct { uint64_t start, frame, captured, wire, link, second, ticks, ticks_per_s, section, ip; } Detail;
+typedef struct { uint64_t start, frame, captured, wire, link, second, ticks, ticks_per_s, section, ip, bytes; } Detail;
 
 static inline uint64_t be16(Bytes p) { return p[0] << 8 | p[1]; }
 
@@ -22,14 +22,16 @@ static int describe(Py_buffer *b, uint64_t at) {
     if (at > room || count > room - at) return -1;
     for (uint64_t *out = (uint64_t *)b[2].buf + at; count--; d++, out++) {
         if (d->frame > size || d->captured > size - d->frame || d->ip - d->frame > d->captured || !d->ticks_per_s) return -1;
-        out[TRANSPORT * room] = d->section ? transport((Bytes)b[0].buf + d->ip, d->frame + d->captured - d->ip) : 0;
+        Bytes ip = (Bytes)b[0].buf + d->ip;
+        int64_t left = d->frame + d->captured - d->ip, is_plain = left >= 20 && size - d->ip >= 34 && ip[0] == 0x45;
+        out[TRANSPORT * room] = !d->section ? 0 : is_plain ? plain_transport(ip, left).ports : transport(ip, left).ports;
         /* A pcap's fraction can be a whole second or more. It must not move a packet out of its hour. */
         uint64_t ns = d->ticks >= d->ticks_per_s      ? 999999999
                       : d->ticks_per_s == 1000000    ? d->ticks * 1000
                       : d->ticks_per_s == 1000000000 ? d->ticks
                                                      : (unsigned __int128)d->ticks * 1000000000 / d->ticks_per_s;
         out[NANOSECOND * room] = ns, out[TIME_US * room] = d->second * 1000000 + ns / 1000;
-        out[WIRE * room] = d->wire, out[SECTION * room] = d->section;
+        out[WIRE * room] = d->bytes, out[SECTION * room] = d->section;
     }
     return 0;
 }
@@ -40,18 +42,19 @@ static inline uint64_t hash(const uint64_t *key, uint64_t words, uint64_t seed) 
 }
 
 /* The buffers are the new rows, the table and its slots. The table's first row holds its size and the hash's seed. */
-static int group(Py_buffer *b, uint64_t words) {
+static inline __attribute__((always_inline)) int group_of(Py_buffer *b, uint64_t words) {
     uint64_t width = words + 4, *table = b[1].buf, mask = b[2].len / 4 - 1;
     uint32_t *slots = b[2].buf;
     if (words > 8 || (size_t)b[1].len < 8 * width || b[2].len < 4 || mask & (mask + 1)) return -1;
     uint64_t count = b[0].len / 8 / width, room = b[1].len / 8 / width, size = table[0];
     if (size >= room || count >= room - size || room > mask || room > INT32_MAX) return -1;
+    const uint64_t seed = table[1];
     for (const uint64_t *row = b[0].buf; count--; row += width) {
         if (count >= 16) { /* A large table misses the cache twice for each row: in the slots, then in itself. */
-            __builtin_prefetch(slots + (hash(row + 16 * width, words, table[1]) & mask));
-            __builtin_prefetch(table + slots[hash(row + 8 * width, words, table[1]) & mask] * width);
+            __builtin_prefetch(slots + (hash(row + 16 * width, words, seed) & mask));
+            __builtin_prefetch(table + slots[hash(row + 8 * width, words, seed) & mask] * width);
         }
-        uint64_t *sum = NULL, at = hash(row, words, table[1]);
+        uint64_t *sum = NULL, at = hash(row, words, seed);
         for (; slots[at &= mask]; at++, sum = NULL) {
             if (slots[at] > size) return -1;
             uint64_t differs = 0;
@@ -69,6 +72,8 @@ static int group(Py_buffer *b, uint64_t words) {
     }
     return table[0] = size;
 }
+
+static int group(Py_buffer *b, uint64_t words) { return words == 1 ? group_of(b, 1) : words == 2 ? group_of(b, 2) : group_of(b, words); }
 
 /* Make a row for `group` of each packet of one section, or of all if that is negative. The buffers are the packets'
  * sections, wire lengths and times, the addresses of those that are wanted, two more words of the key, and the rows.

@@ -67,52 +67,6 @@ GENERIC size_t add_repeats(int words, Table table, const u64 *keys, size_t size,
     return added;
 }
 
-/* Add packets up by link and service. A packet is its key, and then its service above its wire length.
- * A slot is the key, the service, packets and bytes. A packet that misses pushes the slot's sum to `out`. */
-GENERIC size_t sift_services(int words, Table table, const u64 *packets, size_t size, u64 *out) {
-    u64 *slots[STEP], *next = out;
-    for (size_t start = 0; start < size; start += STEP) {
-        size_t step = least(STEP, size - start);
-        for (size_t i = 0; i < step; i++) {
-            const u64 *packet = packets + i * (words + 1);
-            u64 hash = (packet[words] >> 32) * GOLDEN;
-            for (int k = 0; k < words; k++) hash = (hash ^ hash >> 32 ^ packet[k]) * GOLDEN;
-            __builtin_prefetch(slots[i] = table.slots + ((hash >> 32) * table.size >> 32) * (words + 3));
-        }
-        for (size_t i = 0; i < step; i++, packets += words + 1) {
-            u64 *slot = slots[i], service = packets[words] >> 32;
-            u64 hit = -(u64)(same_key(words, slot, packets) & (slot[words] == service));
-            for (int k = 0; k < words + 3; k++) next[k] = slot[k];
-            next += (!hit & !!slot[words + 1]) * (words + 3);
-            for (int k = 0; k < words; k++) slot[k] = packets[k];
-            slot[words] = service, slot[words + 1] = (slot[words + 1] & hit) + 1;
-            slot[words + 2] = (slot[words + 2] & hit) + (uint32_t)packets[words];
-        }
-    }
-    return (next - out) / (words + 3);
-}
-
-static PyObject *py_sift_services(PyObject *module, PyObject *args) {
-    Py_buffer slots, packets, out;
-    int words;
-    if (!PyArg_ParseTuple(args, "iw*y*w*", &words, &slots, &packets, &out)) return NULL;
-    PyObject *result = NULL;
-    if ((words != 1 && words != 4) || slots.len < 8 * (words + 3) || slots.len > INT32_MAX
-        || out.len / (words + 3) < packets.len / (words + 1)) {
-        PyErr_BadArgument();
-    } else {
-        Table table = {slots.buf, slots.len / 8 / (words + 3)};
-        size_t size = packets.len / 8 / (words + 1);
-        Py_BEGIN_ALLOW_THREADS
-        size = words == 1 ? sift_services(1, table, packets.buf, size, out.buf)
-                          : sift_services(4, table, packets.buf, size, out.buf);
-        Py_END_ALLOW_THREADS
-        result = PyLong_FromSize_t(size);
-    }
-    PyBuffer_Release(&slots), PyBuffer_Release(&packets), PyBuffer_Release(&out);
-    return result;
-}
-
 /* Both take the words in a key, the table, keys, and an output: as many keys, or their counts. */
 static PyObject *run(PyObject *args, bool sifting) {
     Py_buffer slots, keys, out;
@@ -139,5 +93,4 @@ static PyObject *py_sift(PyObject *module, PyObject *args) { return run(args, tr
 static PyObject *py_add_repeats(PyObject *module, PyObject *args) { return run(args, false); }
 
 PyMethodDef repeats_methods[] = {
-    {"sift", py_sift, METH_VARARGS, NULL}, {"add_repeats", py_add_repeats, METH_VARARGS, NULL},
-    {"sift_services", py_sift_services, METH_VARARGS, NULL}, {NULL}};
+    {"sift", py_sift, METH_VARARGS, NULL}, {"add_repeats", py_add_repeats, METH_VARARGS, NULL}, {NULL}};

@@ -6,6 +6,7 @@
 enum { UNADDRESSED, SRC4, SRC6, UNKNOWN_LINK, TOO_MANY_TAGS };
 enum { TRUNCATED, ETHERTYPE, LLC, PPP, FAMILY, IP_VERSION, MPLS, LINK = 8 };
 enum { LINK_ETHERNET = 1, LINK_PPP = 9, LINK_RAW = 101, LINK_PPI = 192, LINK_ERF = 197 };
+enum { LINK_ENC = 109, LINK_OLD_PKTAP = 149, LINK_JUNIPER = 178, LINK_PKTAP = 258 };
 #define MAX_TAGS 4096 /* More than fit in a jumbo frame, so no sender can get a tap's file refused. */
 #define MAX_GUESSES 4 /* Pseudowires inside each other. Each doubles the work. */
 #define MAX_TRAILER 48 /* What may follow an IP packet: padding, a checksum, a tap's timestamp. */
@@ -262,9 +263,7 @@ static Found nflog(Bytes p, Bytes end) {
     }
 }
 
-/* `wire` is the frame's length before it was cut to the snap length. */
-INLINE Found find_addresses(int64_t link, Bytes p, Bytes end, int64_t wire) {
-    Guess guess = {wire - (end - p), 0};
+INLINE Found on_link(int64_t link, Bytes p, Bytes end, Guess guess) {
     if (link == LINK_PPI) { /* A header of stated length, which names the real link type */
         NEED(8);
         int size = p[2] | p[3] << 8;
@@ -307,4 +306,40 @@ INLINE Found find_addresses(int64_t link, Bytes p, Bytes end, int64_t wire) {
         return tagged(0x8864, p, end, guess);
     }
     return (Found){UNKNOWN_LINK, 0, 0};
+}
+
+/* A Juniper router's magic and flags, any extensions, and then Ethernet or a number that stands for it. */
+static Found juniper(Bytes p, Bytes end, Guess guess) {
+    NEED(6);
+    if (memcmp(p, "MGC", 3)) return unaddressed(LINK, LINK_JUNIPER);
+    int has_ethernet = !(p[3] & 2), size = p[3] & 0x80 ? 6 + be16(p + 4) : 4;
+    NEED(size + (has_ethernet ? 14 : 4));
+    p += size;
+    if (has_ethernet) return tagged(be16(p + 12), p + 14, end, guess);
+    uint32_t protocol = load32(p, !be16(p));
+    if (protocol == 4 || protocol == 5 || protocol == 8) return tagged(0x8847, p + 4, end, guess);
+    return protocol == 2 || protocol == 3 || protocol == 6 || protocol == 7 ? ip(p + 4, end) : unaddressed(FAMILY, protocol);
+}
+
+/* Releases before 0.10.0 refused a packet of these link types. */
+INLINE int is_later_link(int64_t link) { return link == LINK_ENC || link == LINK_OLD_PKTAP || link == LINK_JUNIPER || link == LINK_PKTAP; }
+
+static Found on_later_link(int64_t link, Bytes p, Bytes end, Guess guess) {
+    if (link == LINK_JUNIPER) return juniper(p, end, guess);
+    if (link == LINK_ENC) { /* An IPsec interface of BSD: an address family in either byte order, an SPI and flags */
+        NEED(12);
+        return of_family(load32(p, !be16(p)), p + 12, end);
+    }
+    /* macOS: the header's length, 1 for a packet, and the real link type. Its older number is anybody's to use. */
+    NEED(12);
+    int is_packet = load32(p, 0) >= 108 && load32(p, 0) < 4096 && load32(p + 4, 0) == 1;
+    if (!is_packet) return link == LINK_OLD_PKTAP ? (Found){UNKNOWN_LINK, 0, 0} : unaddressed(LINK, link);
+    NEED(load32(p, 0));
+    return on_link(load32(p + 8, 0), p + load32(p, 0), end, guess);
+}
+
+/* `wire` is the frame's length before it was cut to the snap length. */
+INLINE Found find_addresses(int64_t link, Bytes p, Bytes end, int64_t wire) {
+    Guess guess = {wire - (end - p), 0};
+    return link != LINK_ETHERNET && is_later_link(link) ? on_later_link(link, p, end, guess) : on_link(link, p, end, guess);
 }

@@ -1,31 +1,40 @@
-"""Both ends of storing a bundle: many tiny files that share their lease, their calls and their threads.
+"""Both ends of storing a bundle: tiny files or small appends that share their lease, calls and syncs.
 
-Each file is still an upload of its own, with its own id, blobs, checks and receipt. The ids need no leases,
-since this node reports them while it works. One that is aborted all the same is refused when it is offered.
+Each file is still an upload of its own, with its own id, checks and receipt. Its appends also share their
+blobs and their offer (`appends.py`). The ids need no leases, since this node reports them while it works. One
+that is aborted all the same is refused when it is offered.
+
+A tap's appends need no lease at all. They bring a *standing placement*, the ticket and the targets of an
+earlier lease, so their offers are their only call to the coordinator. See journal/coordinator-batches.md.
 """
 
 import asyncio
 import io
 import time
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from contextlib import ExitStack, suppress
 from typing import Any
 
 from msgspec.structs import replace
 
-from hypersum.capture.census import PieceCensus
+from hypersum.capture.census import WITH_TABLE, Leaf, PieceCensus
 from hypersum.capture.pieces import count_piece
 from hypersum.errors import HypersumError, Unavailable
+from hypersum.node.appends import Made, assembled, offer_all, summed
 from hypersum.node.counting import Counting
 from hypersum.node.ingest import Ingest
-from hypersum.node.seals import Counted, Kept
+from hypersum.node.seals import Counted, Kept, Ticket, carry_digest
+from hypersum.periods import day_of
 from hypersum.plan import records
-from hypersum.plan.receipt import Ack
+from hypersum.plan.admission import require_modest
+from hypersum.plan.receipt import Ack, Batch
 from hypersum.plan.stored import CAPTURES, Piece, Ref, shard_name
+from hypersum.protocol.api import Member
 from hypersum.protocol.messages import KeepCopies
-from hypersum.protocol.uploads import DropUpload, EndUpload, SendBundle, stripe_blob
+from hypersum.protocol.uploads import Bundled, DropUpload, EndUpload, SendBundle, Target, stripe_blob
 from hypersum.store.blob_names import epoch_of, new_owner
-from hypersum.work.pieces import Packer
+from hypersum.work.pieces import Packer, first_carry
 from hypersum.work.site import all_of
 
 
@@ -48,52 +57,109 @@ class Bundles:
             raise Unavailable(f"node {self._follower.me.id} hasn't heard of node {node[:80]}")
         return await self._follower.peers.call(member.endpoint, KeepCopies(files))
 
-    async def _count(self, files: Mapping[str, bytes]) -> dict[str, bytes]:
-        """Return a sealed `Counted` for each upload that isn't refused."""
-        leaves, censuses, counts = dict[str, bytes](), dict[str, PieceCensus](), {}
+    async def _count(self, files: Mapping[str, Bundled], owner: str, *, mirror: bool) -> dict[str, Made]:
+        """Return what each upload that isn't refused has made. The appends' blobs have this `owner`."""
+        blobs, counts = dict[str, bytes](), dict[str, tuple[PieceCensus, list[Leaf]]]()
 
         async def collect(blob: str, data: bytes) -> Ref:
-            leaves[blob] = data
+            blobs[blob] = data
             return Ref(blob, (self._follower.me.id,), 0, len(data))
 
-        def count() -> None:
-            for upload, data in files.items():
-                stream, on_leaf = io.BufferedReader(io.BytesIO(data)), packers[upload].on_leaf
+        def count() -> list[tuple[list[str], list[Leaf]]]:
+            together = defaultdict[str, list[str]](list)  # A day's appends, or any other upload alone.
+            for upload, file in files.items():
                 with suppress(HypersumError):
-                    censuses[upload] = count_piece(
-                        stream, None, last=True, on_leaf=on_leaf, sample_stride=self._sample_stride
+                    require_modest(file.parent)
+                    census = count_piece(
+                        io.BufferedReader(io.BytesIO(file.data)),
+                        first_carry(file.parent, mirror=mirror),
+                        last=True,
+                        on_leaf=(leaves := list[Leaf]()).append,
+                        sample_stride=self._sample_stride,
+                        kinds=WITH_TABLE,
                     )
+                    counts[upload], days = (census, leaves), {day_of(h.epoch_hour) for h in census.hours}
+                    together[days.pop() if file.parent and len(days) == 1 else upload].append(upload)
+            each = (
+                (own, [leaf for upload in own for leaf in counts[upload][1]]) for own in together.values()
+            )
+            return [(own, summed(all_, self._sample_stride) if own[1:] else all_) for own, all_ in each]
 
-        packers = {upload: Packer(f"{CAPTURES}/{upload}", collect) for upload in files}
-        await self._counting.run(count)
-        for upload, census in censuses.items():
-            piece = Piece(0, len(files[upload]), census, await packers[upload].finish())
-            counts[upload] = self._seals.seal(Counted(records.digest(files[upload]), b"", b"", piece), upload)
-        await asyncio.to_thread(self._storage.blobs.put_all, leaves, "count")
-        return counts
+        made = dict[str, Made]()
+        for uploads, leaves in await self._counting.run(count):
+            packer = Packer(f"{CAPTURES}/{owner if files[uploads[0]].parent else uploads[0]}", collect)
+            entries = await packer.finish(leaves)
+            batch = Batch(len(uploads), entries) if uploads[1:] else None
+            for upload in uploads:
+                piece = Piece(0, len(files[upload].data), counts[upload][0], ())
+                made[upload] = Made(piece if batch else piece.with_leaves(entries), batch)
+        await asyncio.to_thread(self._storage.blobs.put_all, blobs, "count")
+        return made
+
+    def _require_fit(self, targets: Sequence[Target]) -> None:
+        """Raise unless a coordinator might choose these now, as far as this node's view shows."""
+        follower, layout = self._follower, self._follower.layout
+
+        def is_usable(member: Member) -> bool:
+            return member.state == "in" and not (
+                member.id in follower.asked_last or member.id in follower.full
+            )
+
+        homes = [layout.members[one.node] for one in targets if layout.homes.get(one.slot) == one.node]
+        if sum(map(is_usable, homes)) < len(targets) or (
+            not layout.is_solid(homes) and layout.is_solid([*filter(is_usable, layout.ring)])
+        ):
+            raise Unavailable("its standing placement has lapsed: take a new lease")
+
+    def ids_for(self, call: SendBundle) -> list[Ticket]:
+        """Return a ticket for each file. An id's epoch says which placement its writer knew at least."""
+        lease = self._seals.open(call.ticket, Ticket)
+        epoch = epoch_of(lease.upload)
+        if call.standing:
+            self._require_fit(call.targets)
+            # An id of the lease's epoch would be born aborted. But the request may be as old as the lease, so
+            # it must give way to any deletion since.
+            epoch, lease = self._follower.epoch(), replace(lease, began=epoch, standing=True)
+        return [replace(lease, upload=new_owner(epoch)) for _ in call.files]
 
     async def on_send_bundle(self, call: SendBundle) -> list[Ack | None]:
-        ingest, slots = self._ingest, [target.slot for target in call.targets]
+        ingest, seals, slots = self._ingest, self._seals, [target.slot for target in call.targets]
+        tickets = {one.upload: one for one in self.ids_for(call)}
+        files = dict(zip(tickets, call.files, strict=True))
+        appends = {upload: file for upload, file in files.items() if file.parent}
+        copies = {upload: file.data for upload, file in files.items() if upload not in appends}
+        if owner := next(iter(appends), ""):
+            copies[owner] = b"".join(file.data for file in appends.values())
 
-        async def end(upload: str, name: str, kept: Sequence[bytes]) -> Ack | None:
+        async def end(upload: str, sealed: Sequence[bytes]) -> Mapping[str, Ack | None]:
+            shards, file = tuple(zip(slots, sealed, strict=True)), files[upload]
             with suppress(HypersumError):
-                if upload in counts:
-                    stripe = tuple(zip(slots, kept, strict=True))
-                    ending = EndUpload(tickets[upload], name, (stripe,), (counts[upload],))
-                    return (await ingest.on_end_upload(ending)).ack
-            return None
+                if upload == owner:
+                    segments, holders = assembled(ingest, tickets[owner], shards, appends, made)
+                    return await offer_all(ingest, segments, tickets[owner], holders, separate=call.separate)
+                if upload in made:
+                    carry = carry_digest(first_carry(None, mirror=tickets[upload].mirror))
+                    count = seals.seal(
+                        Counted(records.digest(file.data), carry, b"", made[upload].piece), upload
+                    )
+                    ending = EndUpload(
+                        seals.seal(tickets[upload]), file.name, (shards,), (count,), None, call.separate
+                    )
+                    return {upload: (await ingest.on_end_upload(ending)).ack}
+            return {}
 
         with ExitStack() as stack:
-            lease = stack.enter_context(ingest.shards.working_on(call.ticket))
-            # With the lease's epoch, they are taken to know no newer placement than it did.
-            files = {new_owner(epoch_of(lease.upload)): data for _, data in call.files}
-            tickets = {upload: self._seals.seal(replace(lease, upload=upload)) for upload in files}
-            for ticket in tickets.values():
+            for ticket in (
+                *(seals.seal(tickets[one]) for one in copies),
+                *[call.ticket] * (not call.standing),
+            ):
                 stack.enter_context(ingest.shards.working_on(ticket))
-            work: list[Any] = [self._count(files), *(self._keep(one.node, files) for one in call.targets)]
-            counts, *replies = await all_of(work)
-            names = (name for name, _ in call.files)
-            acks = await asyncio.gather(*map(end, files, names, zip(*replies, strict=True)))
-        with suppress(HypersumError):
-            await ingest.drop(DropUpload(call.ticket))
-        return acks
+            counting = self._count(files, owner, mirror=seals.open(call.ticket, Ticket).mirror)
+            work: list[Any] = [counting, *(self._keep(one.node, copies) for one in call.targets)]
+            made, *replies = await all_of(work)
+            ended = await asyncio.gather(*map(end, copies, zip(*replies, strict=True)))
+        if not call.standing:
+            with suppress(HypersumError):
+                await ingest.drop(DropUpload(call.ticket))
+        acks = {upload: ack for some in ended for upload, ack in some.items()}
+        return list(map(acks.get, files))

@@ -14,7 +14,7 @@ from hypersum.node.transport import first_answer, first_answers
 from hypersum.plan.stored import Stored, Stripe
 from hypersum.protocol import stripes
 from hypersum.protocol.uploads import MAX_SHARD_BYTES
-from hypersum.store.blobs import Draft
+from hypersum.store.drafts import Draft
 from hypersum.store.payload import CHUNK_BYTES, DIRECT_BYTES, Payload, trailer, whole_of
 from hypersum.store.room import Purpose
 

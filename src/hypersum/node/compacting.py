@@ -6,8 +6,11 @@ from collections.abc import AsyncIterator, Sequence
 from contextlib import AsyncExitStack, asynccontextmanager
 from itertools import accumulate
 
+from msgspec.structs import replace
+
 from hypersum.node.captures import Captures
 from hypersum.node.storage import Storage
+from hypersum.plan.manifest import Part
 from hypersum.protocol.messages import Compact
 from hypersum.store.payload import Payload
 
@@ -31,12 +34,22 @@ class Pace:
         await self._storage.precedence.after_round()
 
 
+class _Held:
+    """A small append in memory, which reads like a `Payload`."""
+
+    def __init__(self, data: bytes) -> None:
+        self._data, self.size = data, len(data)
+
+    def at(self, offset: int, size: int) -> bytes:
+        return self._data[offset : offset + size]
+
+
 class Joined:
     """A `Source`."""
 
     in_memory = False
 
-    def __init__(self, payloads: Sequence[Payload], pace: Pace) -> None:
+    def __init__(self, payloads: Sequence[Payload | _Held], pace: Pace) -> None:
         self._payloads, self.pace = payloads, pace
         self._starts = list(accumulate((payload.size for payload in payloads), initial=0))
         self.size = self._starts[-1]
@@ -51,10 +64,14 @@ class Joined:
 
 @asynccontextmanager
 async def joined(storage: Storage, captures: Captures, call: Compact) -> AsyncIterator[Joined]:
-    shards = [(stripe, index) for stripe in call.stripes for index in range(len(stripe.sizes))]
     async with AsyncExitStack() as stack:
-        payloads, pace = [], Pace(storage, OPENING_PACE * call.bytes_per_s)
-        for shard in shards:
-            payloads.append(await stack.enter_async_context(captures.open_shard(*shard)))
-            await pace.wait_for(payloads[-1].size)
+        payloads, pace = list[Payload | _Held](), Pace(storage, OPENING_PACE * call.bytes_per_s)
+        for stored in call.appends:
+            for stripe, index, offset, size in stored.spans(0, stored.size):
+                if stored.excerpt:  # To open the shard would check, or fetch, all its bundle's appends.
+                    ref = replace(stripe.ref(index), offset=offset, size=size)
+                    payloads.append(_Held(await storage.part(Part(ref, stored.excerpt.checksum))))
+                else:
+                    payloads.append(await stack.enter_async_context(captures.open_shard(stripe, index)))
+                await pace.wait_for(size)
         yield Joined(payloads, Pace(storage, SENT_SHARE * call.bytes_per_s))

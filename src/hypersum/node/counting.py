@@ -10,7 +10,8 @@ from math import inf
 from time import monotonic, sleep
 from typing import Any, BinaryIO, TypeVar
 
-from hypersum.capture.census import ONLY_PACKETS, Kind, PieceCensus
+from hypersum.capture.census import ONLY_PACKETS, WITH_TABLE, Kind, PieceCensus
+from hypersum.capture.compression import Content
 from hypersum.capture.holes import Holes
 from hypersum.capture.pieces import count_piece
 from hypersum.node.storage import Storage
@@ -22,7 +23,7 @@ MOVERS = 2  # Shards that are read at once. With twenty, a turn of the event loo
 MOVING_S = 0.24  # A shard that has moved no block of 2 MiB for this long is no load.
 WALK_S = 0.6  # A longer one, of a flood that compresses well, mustn't hold up shards or other walks.
 PASS_S = 0.05  # How long the sorting waits for the carry to leave.
-COUNTS_PER_CORE = 3  # Each may hold 150 MB.
+COUNTS_PER_CORE = 3  # Each may hold 250 MB, if no key repeats.
 
 
 class Walk:
@@ -80,7 +81,8 @@ class Counting:
         """Return the shards that are moving, and more for any counting or adding."""
         now_s = monotonic()
         return (
-            sum(now_s < until_s for until_s in self._moving_until_s.values()) + self._storage.precedence.load
+            sum(now_s < until_s for until_s in self._moving_until_s.values())
+            + self._storage.precedence.is_working
         )
 
     @contextmanager
@@ -123,7 +125,7 @@ class Counting:
 
     async def count(
         self,
-        stream: BinaryIO,
+        stream: BinaryIO | Content,
         carry: bytes | None,
         prefix: str | None,
         *,
@@ -133,12 +135,15 @@ class Counting:
         on_carry: Callable[[bytes], object] | None = None,
         walk: Walk | None = None,
         idly: bool = False,
-        kinds: tuple[Kind, ...] = ONLY_PACKETS,
+        kinds: tuple[Kind, ...] | None = None,
     ) -> tuple[PieceCensus, tuple[LeafEntry, ...]]:
-        """With no prefix the leaves are dropped. `on_carry` is called on the event loop.
+        """With no prefix it makes no leaves. `on_carry` is called on the event loop.
 
         What is counted `idly` holds up no other count, and gets a tenth of a core that has other work.
         """
+        # A migration is a halt with uploads. It adds no table, whose leaves would only fill the disks.
+        is_halted = (heartbeat := self._storage.follower.heartbeat) and heartbeat.halted
+        wanted = kinds or (ONLY_PACKETS if is_halted else WITH_TABLE)
         loop, packer = asyncio.get_running_loop(), Packer(prefix or "", self.save)
 
         def count() -> PieceCensus:
@@ -157,12 +162,12 @@ class Counting:
                     stream,
                     carry,
                     last=last,
-                    on_leaf=packer.on_leaf if prefix else lambda _: None,
+                    on_leaf=packer.on_leaf,
                     on_carry=hand_over if on_carry else None,
                     skip=skip,
                     holes=holes,
                     sample_stride=self._sample_stride,
-                    kinds=kinds,
+                    kinds=wanted if prefix else (),
                 )
 
         census = await (asyncio.wrap_future(self._idle_threads.submit(count)) if idly else self.run(count))

@@ -18,7 +18,8 @@ from hypersum.node.transport import first_answer
 from hypersum.plan.stored import Ref
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Read
-from hypersum.store.blobs import Blobs, Draft
+from hypersum.store.blobs import Blobs
+from hypersum.store.drafts import Draft
 from hypersum.store.passing import PassingCopies
 from hypersum.store.payload import TRAILER_BYTES, trailer
 from hypersum.store.room import Purpose

@@ -18,6 +18,7 @@ from hypersum.node.disk_memory import DiskMemory
 from hypersum.node.joining import ASKS_A_SECOND, ask_in_turn, pause_s
 from hypersum.node.label import empty_remedies, incarnation_of
 from hypersum.node.reach import Links, Voice, Way
+from hypersum.node.seat import lacks_mount_of, unmounted_text
 from hypersum.node.signing import Signing, view_digest
 from hypersum.node.team_heartbeats import TeamHeartbeats
 from hypersum.node.transport import Peers, first_answer
@@ -130,16 +131,17 @@ class Follower:
         return bool(self.is_following and self.heartbeat and self.heartbeat.stands_back)
 
     @property
-    def hurries_pass(self) -> bool:
-        return bool(self.is_following and self.heartbeat and self.heartbeat.hurries_pass)
+    def table_waits(self) -> bool:
+        return bool(self.is_following and self.heartbeat and self.heartbeat.table_waits)
 
     @property
     def follows_lost_catalog(self) -> bool:
         return bool(self.is_following and self.heartbeat and self.heartbeat.halted and not self.is_trusting)
 
-    def token(self, secret: str) -> api.Token:
+    def token(self, secret: str, digest: bytes | None = None) -> api.Token:
+        """With a `digest`, return that one's token instead."""
         self.require_view()
-        if token := self._grants.get(token_digest(secret)):
+        if token := self._grants.get(digest or token_digest(secret)):
             if token.has_expired(time.time()):
                 raise Denied(f"the token {token.name!r} has expired: ask an admin for a new one")
             return token
@@ -208,6 +210,11 @@ class Follower:
             lambda at: not (self.voice.is_mute or heartbeat.pause_s or at in self.peers.down)
         )
         view, witness = await self._fetch_view(heartbeat), heartbeat.witness
+        # An older copy under the mount point has the disk's label, so it is sent the disk's heartbeats.
+        if not self.view and any(m.id == self.me.id and lacks_mount_of(self.me, m) for m in view.members):
+            raise Unavailable(unmounted_text(self.me, self.me.id))
+        if not self.view and self.me.role == "disk" and self.me.volume and self._joined_s is None:
+            raise Unavailable(f"node {self.me.id} has yet to be admitted on its file system")
         last = self.heartbeat.witness if self.heartbeat else witness
         if last.term_id == witness.term_id and last.commit > witness.commit:
             raise Unavailable(f"node {self.me.id} has had a later heartbeat")
@@ -366,8 +373,11 @@ class Follower:
             if address == control and refusal.coordinator not in ("", *self.control_addresses):
                 address = refusal.coordinator
                 continue
-            if refusal.displaced:
+            if refusal.unmounted:
+                self.warn_of_folder(refusal.reason)
+            elif refusal.displaced:
                 self.warn_of_empty_folder(refusal.displaced)
+            if refusal.unmounted or refusal.displaced:
                 self._warn_s = monotonic() + WARN_S  # The standbys' refusals would only distract.
             elif monotonic() > self._warn_s:
                 log.warning("can't join the cluster: %s", refusal.reason)
@@ -379,10 +389,13 @@ class Follower:
 
     def warn_of_empty_folder(self, displaced: str) -> None:
         """Log, now and then, why this node waits."""
+        known, folder = f"the cluster knows a disk of node {displaced}", self.memory.folder
+        self.warn_of_folder(f"{folder} is empty, and {known}: {empty_remedies(folder)}")
+
+    def warn_of_folder(self, reason: str) -> None:
         if monotonic() > self._warn_empty_s:
-            self._warn_empty_s, folder = monotonic() + WARN_S, self.memory.folder
-            remedies = empty_remedies(folder)
-            log.error("%s is empty, and the cluster knows a disk of node %s: %s", folder, displaced, remedies)
+            self._warn_empty_s = monotonic() + WARN_S
+            log.error(reason)
 
     def _on_denied(self, address: str, error: Denied) -> Refusal:
         """Stop this node if most others refuse its secret. One of them may have the wrong file itself."""

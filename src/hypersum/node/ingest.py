@@ -82,7 +82,7 @@ class Ingest:
         self._opening = 0
         self._long_counts = asyncio.Semaphore(LONG_COUNTS)
         self._trials = asyncio.Semaphore(TRIALS)
-        self._counts: dict[tuple[Stored, Parent | None], asyncio.Future[Piece]] = {}
+        self._counts: dict[tuple[Stored, bytes | None], asyncio.Future[Piece]] = {}
 
     async def open(
         self,
@@ -90,13 +90,16 @@ class Ingest:
         grant: bytes,
         patience_s: float = api.CALL_S - 1,
         began: int | None = None,
+        mirror: bool = False,  # For a compaction, which is of no tap.
+        *,
         awaits_room: bool = True,
     ) -> uploads.Lease:
         known = self.seals.open(call.ticket, Ticket) if call.ticket else None
         upload = known.upload if known and known.tap == call.tap else ""
         place = (PlaceMore if upload else Place)(upload, replace(call, ticket=b""))
         lease = await self.funnel.ask(place, patience_s, awaits_room=awaits_room)
-        return replace(lease, ticket=self.seals.seal(Ticket(lease.upload, call.tap, grant, began)))
+        mirror = known.mirror if known and known.upload == lease.upload else mirror or lease.mirror
+        return replace(lease, ticket=self.seals.seal(Ticket(lease.upload, call.tap, grant, began, mirror)))
 
     async def open_or_refer(self, call: uploads.OpenUpload, grant: bytes) -> uploads.Lease:
         """Senders start at the control nodes. In a crowd, each costs those only one prompt reply."""
@@ -126,52 +129,60 @@ class Ingest:
             copies = min(COPIES, follower.control_count)
             if lost := assembly.lost_nodes(sent, follower.layout, follower.down, copies):
                 return uploads.Ending(None, frozenset(lost))
+            carry = first_carry(call.parent, mirror=ticket.mirror)
             if call.counts:
                 counts = [self.seals.open(sealed, Counted, upload) for sealed in call.counts]
-                pieces = assembly.chained(stored, counts, carry_digest(first_carry(call.parent)))
+                pieces = assembly.chained(stored, counts, carry_digest(carry))
             else:
-                pieces = (await self._count_whole(upload, stored, call.parent),)
+                pieces = (await self._count_whole(upload, stored, carry),)
             times_s, checked_s = [kept.stored_s for pairs in sent for _, kept in pairs], time.time()
             packed = pack(pieces)
             segment = Segment(upload, ticket.tap, call.name, max(times_s), packed, stored, parent=call.parent)
             holders = Holders(follower, (kept for pairs in sent for _, kept in pairs))
             if record:
                 return uploads.Ending(record(segment, holders.boots))
-            offer = partial(require_all_days, lambda one: self._offer(one, ticket, holders))
             try:
-                ack = await admit(segment, self._pieces, offer, holders.have_all, separate=call.separate)
+                ack = await self.admit(segment, ticket, holders, separate=call.separate)
             except ShardsLost as error:
                 return uploads.Ending(None, error.nodes)
-        self.acknowledged_packets += ack.new_packets
         fields = {"tap": ticket.tap, "file": call.name, "receipt": ack.receipt, "upload": upload}
         seconds = {"store_s": began_s - min(times_s), "check_s": checked_s - began_s}
         seconds["commit_s"] = time.time() - checked_s
         log.info("acknowledged", extra={"fields": fields | {k: round(v, 3) for k, v in seconds.items()}})
         return uploads.Ending(ack)
 
-    async def _count_whole(self, upload: str, stored: Stored, parent: Parent | None) -> Piece:
+    async def admit(self, segment: Segment, ticket: Ticket, holders: Holders, *, separate: bool) -> Ack:
+        offer = partial(require_all_days, lambda one: self._offer(one, ticket, holders))
+        ack = await admit(segment, self._pieces, offer, holders.have_all, separate=separate)
+        self.acknowledged_packets += ack.new_packets
+        return ack
+
+    async def _count_whole(self, upload: str, stored: Stored, carry: bytes | None) -> Piece:
         async def count() -> Piece:
             async with self._captures.open(stored, 0, stored.size) as stream:
-                prefix, carry = f"{CAPTURES}/{upload}", first_carry(parent)
-                return Piece(0, stored.size, *await self._counting.count(stream, carry, prefix, last=True))
+                prefix = f"{CAPTURES}/{upload}"
+                census, leaves = await self._counting.count(stream, carry, prefix, last=True)
+                return Piece(0, stored.size, census, ()).with_leaves(leaves)
 
         async def count_in_turn() -> Piece:
             try:
                 async with self._long_counts:
                     return await count()
             finally:
-                asyncio.get_running_loop().call_later(uploads.LEASE_S, self._counts.pop, (stored, parent))
+                asyncio.get_running_loop().call_later(uploads.LEASE_S, self._counts.pop, (stored, carry))
 
         if stored.size <= LONG_COUNT_BYTES:
             return await count()
         # It outlasts the request, so that a sender whose link drops now and then can ask again.
-        if (stored, parent) not in self._counts:
-            self._counts[stored, parent] = asyncio.ensure_future(count_in_turn())
-        return await shielded(self._counts[stored, parent])
+        if (stored, carry) not in self._counts:
+            self._counts[stored, carry] = asyncio.ensure_future(count_in_turn())
+        return await shielded(self._counts[stored, carry])
 
     async def _offer(self, offer: Offer, ticket: Ticket, holders: Holders) -> Verdict:
         while True:
-            call = Admit(self.follower.me.id, offer, ticket.grant, ticket.began, boots=holders.boots)
+            call = Admit(
+                self.follower.me.id, offer, ticket.grant, ticket.began, holders.boots, ticket.standing
+            )
             if not (admitted := await self.funnel.ask(call, COMMIT_PATIENCE_S)).restarted:
                 break
             await holders.confirm(admitted.restarted)
@@ -249,6 +260,7 @@ class Ingest:
             spreading = Spreading(
                 head.tap, head.name, head.size, arrived=head.size, parent=head.parent, separate=head.separate
             )
+            spreading.mark = head.sender
             return await _Relay(self, spreading, spool, read, grant=grant).run()
 
     async def on_compact(self, call: Compact) -> tuple[Segment, Boots]:
@@ -263,7 +275,7 @@ class Ingest:
             spreading = Spreading(
                 uploads.COMPACTION, call.name, run.size, arrived=run.size, parent=call.parent
             )
-            await _Relay(self, spreading, run, None, record).run()
+            await _Relay(self, spreading, run, None, record, mirror=call.mirror).run()
         return made[-1]
 
 
@@ -287,8 +299,9 @@ class _Relay:
         read: ReadBody | None,
         record: Record | None = None,
         grant: bytes = b"",
+        mirror: bool = False,
     ) -> None:
-        self._record, self._grant = record, grant
+        self._record, self._grant, self._mirror = record, grant, mirror
         self._ingest, self._spreading, self._spool, self._read = ingest, spreading, spool, read
         spreading.own_node, spreading.link = ingest.follower.me.id, ingest.link
         self._running: dict[Job, asyncio.Task[Any]] = {}
@@ -359,7 +372,7 @@ class _Relay:
 
     async def _open(self, call: uploads.OpenUpload) -> uploads.Lease:
         """However often it starts afresh, the file is as old as its request: the tap may have given up."""
-        lease = await self._ingest.open(call, self._grant, COMMIT_PATIENCE_S, self._began)
+        lease = await self._ingest.open(call, self._grant, COMMIT_PATIENCE_S, self._began, self._mirror)
         if self._began is None and time.monotonic() > self._came[0] + PROMPT_LEASE_S:
             self._began = self._came[1]  # A heartbeat's, which may be from just before a deletion.
             return await self._open(replace(call, ticket=lease.ticket, nonce=b""))

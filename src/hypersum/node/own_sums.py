@@ -15,10 +15,12 @@ from hypersum.plan.stored import LeafEntry, Ref
 from hypersum.plan.task import Order, Result
 from hypersum.protocol.messages import Add, AddOwn
 from hypersum.store.pacing import paced
-from hypersum.work.band import STILL_S
+from hypersum.work.band import TICK_S
 from hypersum.work.site import all_of
+from hypersum.work.stopwatch import Stopwatch
 
 PATIENCE_S = 4.0  # A node's share of a full day takes about one. Then a slow one stops, and holds nobody up.
+TABLE_PATIENCE_S = 12.0  # Its leaves are three times as large.
 
 
 async def on_add_own(follower: Follower, call: AddOwn) -> list[Result]:
@@ -29,10 +31,18 @@ async def on_add_own(follower: Follower, call: AddOwn) -> list[Result]:
             [results[at]] = await follower.peers.call(follower.me.address, Add((order,), kind=call.kind))
 
     waiting = enumerate(call.orders)
-    with suppress(TimeoutError, Unavailable):
-        async with asyncio.timeout(PATIENCE_S + STILL_S * (call.kind is not Kind.PACKETS)):
-            await all_of(work(waiting) for _ in range(follower.me.cores))
-    return results
+    clock = Stopwatch(lambda: call.kind is Kind.TABLE and follower.table_waits)
+    until_s = clock() + (TABLE_PATIENCE_S if call.kind is Kind.TABLE else PATIENCE_S)
+    working = asyncio.ensure_future(all_of(work(waiting) for _ in range(follower.me.cores)))  # noqa: RUF006
+    with suppress(Unavailable):
+        try:
+            while clock() < until_s:
+                if (await asyncio.wait([working], timeout=TICK_S))[0]:
+                    await working
+                    break
+        finally:
+            working.cancel()
+    return list(results)
 
 
 class OwnSums:

@@ -17,7 +17,7 @@ from hypersum.node.storage import Storage
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import FindPiece, NotePiece, ReadPiece
 from hypersum.protocol.stripes import DATA_SHARDS, ROWS, Bytes
-from hypersum.store.blobs import DRAFT_SUFFIX
+from hypersum.store.drafts import DRAFT_SUFFIX
 from hypersum.store.payload import CHUNK_BYTES
 from hypersum.work.site import all_of
 

@@ -29,6 +29,7 @@ LEAST_S = 0.025  # A disk or a link that is quicker holds nobody up, so all such
 DISK_BYTES, LINK_BYTES = 2**18, 3 * 2**16  # So they are slow below about 2.5 MB/s, and 30 Mbit/s.
 MODEST_BYTES_PER_S = 50e6  # The node's own reads and writes are allowed as long as they take at this rate.
 PARTNERS = 3
+LINK_PATIENCE_S = 0.5  # Or the worse a link is, the later that would show. It grows with the reading.
 _TEXT = random.Random(0).randbytes(2**16).hex().encode()
 
 
@@ -98,7 +99,9 @@ class Probes:
         endpoint = partners[self._turn % len(partners)].endpoint
         self._turn += 1  # Also if the call fails.
         began_s, own_s, moved_bytes = monotonic(), self._own_cpu_s(), _link_bytes()
-        await self._follower.peers.call(endpoint, Ping(padding=bytes(LINK_BYTES)))
+        with suppress(TimeoutError):
+            async with asyncio.timeout(max(LINK_PATIENCE_S, SURPRISE * self._readings["link"].seconds)):
+                await self._follower.peers.call(endpoint, Ping(padding=bytes(LINK_BYTES)))
         share = 2 * LINK_BYTES / max(2 * LINK_BYTES, _link_bytes() - moved_bytes)
         took_s = share * (monotonic() - began_s - (self._own_cpu_s() - own_s))
         self._turn -= took_s < LEAST_S

@@ -28,7 +28,7 @@ from hypersum.node.storage import MAX_READ_BYTES, Storage
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
 from hypersum.plan.receipt import Recount, Segment
-from hypersum.plan.stored import CAPTURES, Piece, Ref, Stored
+from hypersum.plan.stored import CAPTURES, Piece, Ref
 from hypersum.protocol.api import Call, Member
 from hypersum.protocol.messages import (
     Counted,
@@ -69,7 +69,7 @@ class NodePieces:
         # A core counts one piece while the next is read. The other threads are left for uploads.
         self._turns = asyncio.Semaphore(self._follower.me.cores + 1)
         self._idle_turns = asyncio.Semaphore(self._follower.me.cores)
-        self._jobs = 0  # Those that are running or waiting here, but for passes.
+        self._jobs = 0  # Those that are running or waiting here, but for a table's.
         self._counted_s = 0.0  # When one last ended.
         self._remaking: dict[str, asyncio.Future[bytes]] = {}
         self._walks = asyncio.Semaphore(self._follower.me.cores)  # Those that make a carry again.
@@ -121,14 +121,14 @@ class NodePieces:
         if ref and (member := self._follower.layout.member(ref.holders[0])) and not self._is_absent(member):
             with suppress(NotFound, Corrupt, Unavailable):
                 stored = await self._follower.peers.call(member.endpoint, Read(ref, verified=True))
-                if can_resume(stored, source.rule):
+                if can_resume(stored, source.rule, source.mirror):
                     return stored
         if earlier:
             call = RemakeCarry(replace(source, stretches=tuple(earlier), last=False))
             return await self._ask_holder(call, call.source)
         if not source.from_start:
             raise Unavailable("the piece's carry can't be read")
-        return first_carry(source.parent, source.rule)
+        return first_carry(source.parent, source.rule, source.mirror)
 
     async def _ask_holder(self, call: Call[T], source: PieceSource) -> T:
         attempts = (partial(self._follower.peers.call, m.endpoint, call) for m in self.nodes_for(source))
@@ -151,16 +151,17 @@ class NodePieces:
     async def _remake(self, source: PieceSource, blob: str) -> bytes:
         with suppress(NotFound, Corrupt):
             kept = await self._storage.on_read(Read(Ref(blob, (), 0, MAX_READ_BYTES), verified=True))
-            if can_resume(kept, source.rule):
+            if can_resume(kept, source.rule, source.mirror):
                 return kept
         _require_carries(source)
-        carry, made = await self._carry(source), list[bytes]()
+        carry, made = await self._carry(source), asyncio.Future[bytes]()
         async with self._walks, self._captures.load(source.stored, *source.stretches[-1][:2]) as stream:
-            await self._counting.count(stream, carry, None, last=False, skip=2**62, on_carry=made.append)
+            await self._counting.count(stream, carry, None, last=False, skip=2**62, on_carry=made.set_result)
+        remade = await made  # The count may end before the loop has been handed it.
         log.info("remade a carry", extra={"fields": {"blob": blob}})
         with suppress(OSError, DiskFull):
-            await asyncio.to_thread(self._storage.blobs.put, blob, made[0], synced=False)
-        return made[0]
+            await asyncio.to_thread(self._storage.blobs.put, blob, remade, synced=False)
+        return remade
 
     async def on_count_stored(self, call: CountStored) -> Counted:
         if call.gives_way:
@@ -209,7 +210,9 @@ class NodePieces:
             slots = tuple("" if homes.get(slot) == me else slot for slot in stripe.holders)
             copies = tuple(filter(None, slots)) or stripe.holders
             stripes.append(replace(stripe, holders=slots if len(stripe.sizes) > 1 else copies))
-        return replace(job, source=replace(job.source, stored=Stored(tuple(stripes))))
+        return replace(
+            job, source=replace(job.source, stored=replace(job.source.stored, stripes=tuple(stripes)))
+        )
 
     async def on_count_pieces(self, call: CountPieces) -> list[Counted]:
         """A node that turns slow leaves the rest to its group. One that already was is the last resort.

@@ -23,6 +23,8 @@ class Ticket(Struct, frozen=True, array_like=True):
     tap: str
     grant: bytes = b""  # The digest of the token that asked for it.
     began: int | None = None  # Where a node acts as the sender, the commit at which it took the file.
+    mirror: bool = False  # All the upload's pieces are counted so.
+    standing: bool = False  # It has no lease, and `mirror` is from an earlier one.
 
 
 class Kept(Struct, frozen=True, array_like=True):

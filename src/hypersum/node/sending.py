@@ -14,9 +14,10 @@ from hypersum.protocol.placement import COPIES
 from hypersum.store.payload import CHUNK_BYTES, trailer
 
 STALL_S = 1.0
+HURRIED_STALL_S = 0.25  # Of a small blob in a close. It takes one request, so another copy costs little.
 MAX_STALL_S = 6.0
 FORGET_STALL_S = 15.0
-TICK_S = 0.2
+TICK_S = 0.1
 LAGGING_S = 0.5  # Twice what a tile's copy takes in a rebuild.
 FORGET_LAG_S = 2.0
 
@@ -32,8 +33,8 @@ class _Attempt:
 
 
 class Copier:
-    def __init__(self, peers: Peers) -> None:
-        self._peers = peers
+    def __init__(self, peers: Peers, is_closing: Callable[[], bool] = lambda: False) -> None:
+        self._peers, self._is_closing = peers, is_closing
         self._worst_wait_s = self._worst_at_s = 0.0
         self._lagged_s: dict[str, float] = {}  # When each node was last seen to take long over a copy.
 
@@ -46,18 +47,17 @@ class Copier:
         if wait_s >= self._worst_wait_s or now_s - self._worst_at_s > FORGET_STALL_S:
             self._worst_wait_s, self._worst_at_s = wait_s, now_s
 
-    def _stall_s(self) -> float:
+    def _stall_s(self, size: int) -> float:
         """Where long waits end by themselves the cluster is busy, and more copies would make it worse."""
         recent = monotonic() - self._worst_at_s < FORGET_STALL_S
-        return min(MAX_STALL_S, max(STALL_S, 2 * self._worst_wait_s * recent))
-
-    async def put(self, target: Member, blob: str, data: bytes | memoryview) -> None:
-        """Make one copy durable on a node."""
-        await self._put(_Attempt(target, monotonic()), blob, data, None)
+        least_s = HURRIED_STALL_S if size <= CHUNK_BYTES and self._is_closing() else STALL_S
+        return min(MAX_STALL_S, max(least_s, 2 * self._worst_wait_s * recent))
 
     async def _put(
         self, attempt: _Attempt, blob: str, data: bytes | memoryview, shortcut: Shortcut | None
     ) -> None:
+        """Make one copy durable on a node."""
+
         async def body(line: Line) -> AsyncIterator[bytes | memoryview]:
             digest = xxhash.xxh3_128()
             for at in range(0, len(data), CHUNK_BYTES):
@@ -103,7 +103,7 @@ class Copier:
 
         try:
             while len(done) < count:
-                stalled_s = monotonic() - self._stall_s()
+                stalled_s = monotonic() - self._stall_s(len(data))
                 for attempt in running.values():
                     attempt.replaced |= attempt.blocked_s < stalled_s
                     if monotonic() > lags_s:

@@ -5,7 +5,7 @@ from collections import defaultdict
 from contextlib import suppress
 from functools import partial
 
-from hypersum.errors import Corrupt, NotFound
+from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.node.storage import SLOW_READ_S, Storage
 from hypersum.node.transport import first_answer
 from hypersum.plan.stored import Ref
@@ -14,29 +14,36 @@ from hypersum.work.site import shielded
 
 READS_EACH = 2  # At once from one node. Each more needs a handshake, which costs more than a slice.
 Holders = tuple[str, ...]
+Found = dict[Read, bytes] | Unavailable
 
 
 class Slices:
     def __init__(self, storage: Storage) -> None:
         self._storage = storage
         self._turns = defaultdict[Holders, asyncio.Semaphore](lambda: asyncio.Semaphore(READS_EACH))
-        self._open: dict[Holders, tuple[list[Read], asyncio.Future[dict[Read, bytes]]]] = {}
+        self._open: dict[Holders, tuple[list[Read], asyncio.Future[Found]]] = {}
 
     async def read(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
-        """The first of a turn of the event loop asks for all. Whoever that leaves without asks alone."""
+        """The first of a turn of the event loop asks for all. Whoever that leaves without asks alone.
+
+        If no holder answers, all fail together, since to ask again one by one would add to a holder's load.
+        """
         read = Read(ref, (lo, hi))
         if batch := self._open.get(ref.holders):
             batch[0].append(read)
             found = await shielded(batch[1])
         else:
             found = await self._ask_for_all(read)
+        if isinstance(found, Unavailable):
+            raise Unavailable(str(found))
         if read in found:
             return found[read]
         async with self._turns[ref.holders]:
             return await self._storage.slice(ref, lo, hi)
 
-    async def _ask_for_all(self, first: Read) -> dict[Read, bytes]:
-        storage, found, ref = self._storage, dict[Read, bytes](), first.ref
+    async def _ask_for_all(self, first: Read) -> Found:
+        storage, ref = self._storage, first.ref
+        found: Found = {}
         reads, reply = self._open[ref.holders] = [first], asyncio.get_running_loop().create_future()
         try:
             try:
@@ -49,6 +56,8 @@ class Slices:
                     async with self._turns[ref.holders]:
                         attempts = (partial(ask, member.endpoint) for member in storage.sources(ref))
                         found = dict(zip(reads, await first_answer(attempts, SLOW_READ_S), strict=True))
-            return found
+        except Unavailable as error:
+            found = Unavailable(str(error))
         finally:
             reply.set_result(found)
+        return found

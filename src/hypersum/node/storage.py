@@ -18,7 +18,7 @@ from xxhash import xxh3_64_intdigest
 from hypersum.errors import Corrupt, DiskFull, NotFound, Unavailable
 from hypersum.node.fetching import Fetcher, receive
 from hypersum.node.follower import Follower
-from hypersum.node.precedence import Precedence
+from hypersum.node.precedence import POLL_S, Precedence
 from hypersum.node.sending import Copier
 from hypersum.node.transport import first_answer
 from hypersum.plan import records
@@ -29,8 +29,9 @@ from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Read, ReadAll, SaveBlob
 from hypersum.protocol.placement import GROUP_SLOTS, Layout
 from hypersum.store.blob_names import JOURNAL, folder_of, purpose_of
-from hypersum.store.blobs import Blobs, Draft
+from hypersum.store.blobs import Blobs
 from hypersum.store.cache import Cache
+from hypersum.store.drafts import Draft
 from hypersum.store.room import Purpose, volume_of
 
 T = TypeVar("T")
@@ -89,7 +90,10 @@ class Storage:
         self.boot = os.urandom(8).hex()  # New at each start of the node.
         self.precedence = Precedence()
         self._ranked: dict[str, tuple[Layout, list[str]]] = {}  # By folder.
-        self.copier, self.fetcher = Copier(follower.peers), Fetcher(blobs, follower)
+        self.copier, self.fetcher = (
+            Copier(follower.peers, lambda: self.precedence.is_held or follower.stands_back),
+            Fetcher(blobs, follower),
+        )
         self.cores = ThreadPoolExecutor(follower.me.cores, "compute")
         self._computing = asyncio.Semaphore(follower.me.cores)
 
@@ -174,15 +178,21 @@ class Storage:
         )
 
     async def compute(self, function: Callable[[], T]) -> T:
-        """Beside a round's tasks, a walk took five times as long. So they queue here, and give way to it."""
+        """Beside a round's tasks, a walk took five times as long. So they queue here, and give way to it.
+
+        In a backlog there is always a walk, and no file gains by a quick one.
+        """
         async with self._computing:
-            await self.precedence.after_walks()
+            if not ((beat := self.follower.heartbeat) and beat.strained):
+                await self.precedence.after_walks()
             return await asyncio.wrap_future(self.cores.submit(function))
 
     async def give_way(self) -> None:
-        """Wait until a pass over bytes and services may go on."""
-        follower = self.follower
-        await self.precedence.after_work(lambda: follower.stands_back, lambda: follower.hurries_pass)
+        """Wait until the adding of a table may go on. A close's round may come before any heartbeat."""
+        while self.follower.table_waits:
+            await asyncio.sleep(5 * POLL_S)
+        if self.precedence.is_held:
+            await self.precedence.after_round()
 
     def read_local(self, call: Read) -> bytes:
         if call.verified:

@@ -260,10 +260,15 @@ async def outcome(work: Callable[[], Awaitable[object]]) -> bytes:
     try:
         return records.encode((200, await work()))
     except Exception as error:
-        failure = as_error(error)
-        return records.encode(
-            (failure.status, (str(failure), failure.code) if failure.code else str(failure))
-        )
+        return encoded_outcome(error)
+
+
+def encoded_outcome(result: object) -> bytes:
+    """The same, for work that has ended with this reply or exception."""
+    if not isinstance(result, Exception):
+        return records.encode((200, result))
+    failure = as_error(result)
+    return records.encode((failure.status, (str(failure), failure.code) if failure.code else str(failure)))
 
 
 async def respond(

@@ -11,7 +11,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Any, BinaryIO, TypeVar
 
-from hypersum.capture.census import PieceCensus
+from hypersum.capture.census import WITH_TABLE, PieceCensus
 from hypersum.capture.holes import Holes
 from hypersum.capture.pieces import count_piece, identities
 from hypersum.capture.sample import Query
@@ -81,6 +81,7 @@ def _census(
         skip=skip,
         holes=holes,
         sample_stride=SAMPLE_STRIDE,
+        kinds=WITH_TABLE,
     )
     return census, sum(sizes)
 

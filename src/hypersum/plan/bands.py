@@ -94,17 +94,19 @@ class Band(Struct, frozen=True, dict=True):
     old: dict[int, tuple[TileEntry, ...]] = {}
     guests: tuple[Worker, ...] = ()  # Outside the team. They only take tasks that are near them.
     homes: dict[str, str] = {}  # The node of each holder of an old tile, where their names differ.
-    merge: bool = False  # Nobody waits for this round, so it may merge old additions.
+    merge: bool = False  # Nobody waits for this round, and it may merge old additions and move tiles.
     helpers: tuple[Worker, ...] = ()  # Guests that make the new tiles of a burst, such as a late scanner.
     idle: frozenset[str] = frozenset()  # The cluster's workers that take no work now.
-    kind: Kind = Kind.PACKETS  # Bytes and services give way to uploads and to other rounds.
+    kind: Kind = Kind.PACKETS  # The table gives way to the links' rounds.
+    in_backlog: bool = False  # Nobody waits for it, but it leaves the merging to later rounds.
 
     def with_tiles(
         self, tiles: Mapping[int, Sequence[TileEntry]], worker_of: Callable[[str], Worker | None]
     ) -> "Band":
         """Return it with the tiles of its `pages`. `worker_of` gives the node of a `Ref`'s holder."""
         old = {period: tuple(overlapping(run, self.lo, self.hi)) for period, run in tiles.items()}
-        holders = sorted({holder for run in old.values() for tile in run for holder in tile.ref.holders})
+        own = (tile for run in old.values() for tile in run)
+        holders = sorted({holder for tile in own for holder in (tile.owner, *tile.ref.holders) if holder})
         nodes = {holder: worker for holder in holders if (worker := worker_of(holder))}
         others = {worker.id: worker for worker in (*nodes.values(), *self.helpers)}
         taken = self.idle.union(worker.id for worker in self.team)
@@ -112,9 +114,8 @@ class Band(Struct, frozen=True, dict=True):
         return replace(self, old=old, guests=guests, homes={slot: node.id for slot, node in nodes.items()})
 
     @property
-    def is_backlog(self) -> bool:
-        """Whether it is of a background round in which every core gathers at least a full task."""
-        return self.merge and self.gather_weight == self.shape.most_task_weight
+    def is_background(self) -> bool:
+        return self.merge or self.in_backlog
 
     @property
     def is_long(self) -> bool:

@@ -10,6 +10,7 @@ each number of files, it has at most `MOST_CROWDS` stretches.
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Mapping, Sequence
 from itertools import chain, pairwise
+from operator import attrgetter
 
 from msgspec import Struct
 
@@ -44,9 +45,12 @@ class Crowding(Struct, frozen=True):
                 spans[name] = new
         members, found = dict(self.members), dict(self.found)
         for step in stale.union(moved):
-            members[step] = members.get(step, frozenset()) ^ moved[step]
-            found[step] = _crowds_in(step, [spans[name] for name in members[step]])
-        members, found = {k: v for k, v in members.items() if v}, {k: v for k, v in found.items() if v}
+            names = members.pop(step, frozenset()) ^ moved[step]
+            found.pop(step, None)
+            if names:
+                members[step] = names
+            if own := _crowds_in(step, [spans[name] for name in names]):
+                found[step] = own
         crowds = self.crowds if found == self.found else _bounded(chain(*found.values()))
         return Crowding(spans, members, found, crowds)
 
@@ -70,8 +74,10 @@ def _crowds_in(step: int, spans: Sequence[Span]) -> list[Crowd]:
     cores at an instant count. So does one fringe, if each of those cores still has the instant when it is
     trimmed by that file's slack.
     """
-    if len(spans) < 2:
-        return []
+    if all(
+        one.last_us < later.first_us for one, later in pairwise(sorted(spans, key=attrgetter("first_us")))
+    ):
+        return []  # As for nearly every step of one writer.
     slacks = [min(span.disorder_us, US) for span in spans]
     fringes, firsts, lasts = dict[int, int](), dict[int, int](), dict[int, int]()
     edges = [(2 * step * STEP_US, -1, False), (2 * (step + 1) * STEP_US, -1, False)]

@@ -1,6 +1,7 @@
 """A day's record in the catalog, and its transitions. Time is passed in."""
 
 import math
+from bisect import bisect_left
 from collections.abc import Collection, Iterable
 
 from msgspec import Struct
@@ -10,11 +11,12 @@ from hypersum.capture.census import HourCount
 from hypersum.errors import HypersumError, InvariantError, NotFound
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.first_close import FirstClose
-from hypersum.plan.manifest import DayInfo, Measured, Part
+from hypersum.plan.manifest import DayInfo, Measured, Part, Table, is_whole
 
 MAX_SECURED = 16
 KEPT_WITHDRAWALS = 4  # For each tap.
 CLOCK_ALLOWANCE_S = 3600
+BUSY_PACKETS = 10_000  # A destination with so many in a day keeps its minutes for good.
 
 
 class Snapshot(Struct, frozen=True, omit_defaults=True):
@@ -29,16 +31,25 @@ class Snapshot(Struct, frozen=True, omit_defaults=True):
     withdrawn: tuple[
         str, ...
     ] = ()  # Taps whose sign-offs, which its manifest may name, were withdrawn since.
-    measured: Measured | None = None  # None if it has no bytes and services, and will get none.
+    measured: Measured | None = None  # An earlier release's bytes and services, while they are needed.
+    table: Table | None = None  # None if it has none, and will get none.
 
     @property
-    def is_measured(self) -> bool:
-        return bool(self.measured and self.measured.cutoff == self.cutoff and not self.left_out)
+    def is_whole(self) -> bool:
+        """As in `Manifest`."""
+        return is_whole(self.cutoff, self.left_out, self.table, self.measured)
 
     @property
     def roots(self) -> tuple[Part, ...]:
         """The manifests that name all its blobs."""
-        return self.manifest, *(self.measured.roots if self.measured else ())
+        table = (self.table.root,) if self.table and self.table.root else ()
+        return self.manifest, *(self.measured.roots if self.measured else ()), *table
+
+
+def _with_columns(snapshot: Snapshot, table: Table, measured: Measured | None) -> Snapshot:
+    """An earlier release's bytes and services stay until the table has all that they have."""
+    is_needed = measured and (table.after or table.cutoff < measured.cutoff)
+    return replace(snapshot, table=table, measured=measured if is_needed else None)
 
 
 class Share(Struct, frozen=True, array_like=True):
@@ -111,6 +122,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
     off_site_files: bytes = b""  # A digest of the files of `off_site`, unless an earlier release let it go.
     writers: dict[str, int] = {}  # From its archive: those of the taps that have several.
     unlisted_senders: tuple[str, ...] = ()  # The taps in its publication that were not listed.
+    retracting: bool = False  # Its next round starts from nothing, without the files that are retracted.
+    retractions: int = 0  # How many such rounds it has had.
 
     @property
     def newest(self) -> Snapshot | None:
@@ -160,14 +173,47 @@ class Day(Struct, frozen=True, omit_defaults=True):
 
     @property
     def is_behind(self) -> bool:
-        """Whether the newest snapshot lacks a receipt."""
-        return self.included < self.receipts or bool(self.newest and self.newest.left_out)
+        """Whether the newest snapshot lacks a receipt, or has a retracted one."""
+        return self.included < self.receipts or bool(self.newest and self.newest.left_out) or self.retracting
 
     @property
-    def owes_measures(self) -> bool:
-        """Whether its captures are still needed for their bytes and services."""
-        newest = self.newest
-        return bool(newest and newest.measured and not newest.measured.lacks and not newest.is_measured)
+    def owes_table(self) -> bool:
+        """Whether its captures may still be needed for its table."""
+        own = self.newest and (self.newest.table or self.newest.measured)
+        return bool(self.newest and own and not own.lacks and not self.newest.is_whole)
+
+    @property
+    def next_table(self) -> Table:
+        """The table that its next receipts are added to."""
+        if self.newest and self.newest.table:
+            return replace(self.newest.table, lacks="")
+        return (None if self.keeps_all else self.table_after_measured) or Table(spent=self.included)
+
+    @property
+    def table_afresh(self) -> Table | None:
+        """What its table can be made again from: nothing, or an earlier version's and the kept captures."""
+        own, gone = self.next_table, max(self.expired, self.unkept)
+        earlier = (one.table for one in self.snapshots[:-1] if one.table and one.table.after == own.after)
+        start = next((one for one in earlier if gone <= one.cutoff < own.cutoff), None) if gone else Table()
+        return start and replace(start, spent=max(own.cutoff, own.spent))
+
+    @property
+    def table_after_measured(self) -> Table | None:
+        """An empty table that goes on from an earlier release's bytes and services, if it has those."""
+        measured = self.newest and self.newest.measured
+        return Table(after=measured.cutoff, cutoff=measured.cutoff) if measured and measured.cutoff else None
+
+    @property
+    def may_be_thinned(self) -> bool:
+        """Whether it is finished, with a table that has quiet minutes. An archive's copy stays as it came."""
+        own = self.publication
+        if not (own and own.table and own.table.root and own.is_whole) or self.is_behind or self.awaited:
+            return False
+        if (
+            own.packets < BUSY_PACKETS
+        ):  # It would gain a few kilobytes, and stray times make hundreds of those.
+            return False
+        return not (own.table.without or self.retracting) and own.version != self.taken_version
 
     @property
     def listers(self) -> list[Snapshot]:
@@ -241,10 +287,10 @@ class Day(Struct, frozen=True, omit_defaults=True):
             raise NotFound(f"{self.day} has no snapshot yet: try again in a few seconds")
         raise NotFound(f"{self.day} is not published: run `hypersum publish {self.day}`, or read --so-far")
 
-    def received(self, packets: int, now_s: float) -> "Day":
+    def received(self, packets: int, now_s: float, receipts: int = 1) -> "Day":
         return replace(
             self,
-            receipts=self.receipts + 1,
+            receipts=self.receipts + receipts,
             packets=self.packets + packets,
             first_received_s=self.first_received_s or now_s,
             last_received_s=now_s,
@@ -319,7 +365,10 @@ class Day(Struct, frozen=True, omit_defaults=True):
             raise HypersumError(
                 f"{self.day} hasn't begun, so {tap} can't sign it off: check the date and the tap's clock"
             )
-        return replace(self, signed_off=tuple(sorted({*self.signed_off, tap})))
+        taps, at = self.signed_off, bisect_left(self.signed_off, tap)
+        return (
+            self if taps[at : at + 1] == (tap,) else replace(self, signed_off=(*taps[:at], tap, *taps[at:]))
+        )
 
     def withdrawn(self, tap: str, id_: str) -> "Day":
         dropped = [pair for pair in self.withdrawal_ids if pair[0] == tap][: 1 - KEPT_WITHDRAWALS]
@@ -374,28 +423,41 @@ class Day(Struct, frozen=True, omit_defaults=True):
             raise InvariantError(f"{self.day}: a snapshot that leaves captures out can't be published")
         version = snapshot.version or self.last_version
         rebuilt = version if self.last_version < self.rebuild <= version else self.rebuilt
-        # It goes on from the bytes and services of the one before, which keeps them only if they are whole.
-        earlier, measured = list(self.snapshots), Measured()
-        if earlier and (before := earlier[-1]).measured:
-            if rebuilt == self.rebuilt:
-                measured = replace(before.measured, lacks="")
-            earlier[-1] = before if before.is_measured else replace(before, measured=None)
-        snapshots = *earlier, replace(snapshot, measured=measured)
+        # It goes on from the table of the one before, which keeps that only if it is whole.
+        earlier, table, measured = list(self.snapshots), Table(spent=snapshot.cutoff), None
+        if rebuilt == self.rebuilt and not self.retracting:
+            table = (self.newest and self.newest.table) or self.next_table
+            measured = self.newest.measured if self.newest else None
+        table = snapshot.table or table  # A sifting makes both at once.
+        if earlier and not earlier[-1].is_whole:
+            earlier[-1] = replace(earlier[-1], table=None, measured=None)
+        earlier = [one for one in earlier if one.version or not self.retracting]
+        if len(earlier) > 2 and earlier[-3].version and not earlier[-2].version:
+            del earlier[-2]  # It was left by a thinning, and the catalog keeps versions in an unbroken run.
+        snapshots = *earlier, _with_columns(snapshot, table, measured)
         return replace(self, snapshots=snapshots, last_version=version, rebuilt=rebuilt)
 
-    def with_measured(self, began: "Day", measured: Measured) -> "Day":
-        """Give a pass's result to the snapshot that was newest when it `began`, and to those since."""
-        if not began.newest or (self.deleted, self.rebuilt) != (began.deleted, began.rebuilt):
+    def with_table(self, began: "Day", table: Table) -> "Day":
+        """Give a step's result to the snapshot that was newest when it `began`, and to those since.
+
+        It is dropped if anything else has changed the table meanwhile.
+        """
+        now, before = ((day.deleted, day.rebuilt, day.retractions, day.next_table) for day in (self, began))
+        if not began.newest or now != before:
             return self
-        first = began.newest.version, began.newest.cutoff
+        first, measured = (began.newest.version, began.newest.cutoff), began.newest.measured
 
         def taking(one: Snapshot) -> Snapshot:
-            new = replace(one, measured=measured)
-            return (
-                new if one is self.newest or (new.is_measured and (one.version, one.cutoff) >= first) else one
-            )
+            new = _with_columns(one, table, measured)
+            return new if one is self.newest or (new.is_whole and (one.version, one.cutoff) >= first) else one
 
         return replace(self, snapshots=tuple(map(taking, self.snapshots)))
+
+    def with_only(self, table: Table) -> "Day":
+        """Give its newest snapshot this table, and let go of all else that the table doesn't rest on."""
+        *earlier, own = self.snapshots
+        own = replace(own, table=table, measured=own.measured if table.after else None)
+        return replace(self, snapshots=(*earlier, own))
 
     def secured_at(self, cutoff: int, now_s: float, spacing_s: float) -> "Day":
         """Note a clean audit. Notes closer than `spacing_s` are merged, into the later time."""

@@ -5,6 +5,7 @@ so far, and the next append brings them back. See `strays.py` for the rule.
 """
 
 from collections.abc import Sequence
+from functools import lru_cache
 
 from hypersum.capture.census import HourCount
 from hypersum.periods import DAY_S
@@ -17,6 +18,8 @@ LIVE_S = 300  # A time that the cluster's clock bears out so nearly is no stray.
 
 def runs_with(runs: Runs, hours: Sequence[HourCount]) -> Runs:
     """Return a file's runs once it has these hours too."""
+    if len(runs) == len(hours) == 1 and runs[0][1] == hours[0].epoch_hour:  # As with nearly every append.
+        return ((runs[0][0], runs[0][1], runs[0][2] + hours[0].packets),)
     joined = list[tuple[int, int, int]]()
     for first, last, packets in sorted((*runs, *((h.epoch_hour, h.epoch_hour, h.packets) for h in hours))):
         if joined and first <= joined[-1][1] + 1:
@@ -28,8 +31,10 @@ def runs_with(runs: Runs, hours: Sequence[HourCount]) -> Runs:
 
 def kept_runs(runs: Runs, hours: Sequence[HourCount]) -> Runs:
     """Return the largest, and that of the busiest of the new `hours`, which may be only beginning."""
+    if len(every := runs_with(runs, hours)) <= MOST_RUNS:
+        return every
     busiest = max(hours, key=lambda hour: hour.packets).epoch_hour if hours else -1
-    ranked = sorted(runs_with(runs, hours), key=lambda run: (run[0] <= busiest <= run[1], run[2], run))
+    ranked = sorted(every, key=lambda run: (run[0] <= busiest <= run[1], run[2], run))
     return tuple(sorted(ranked[-MOST_RUNS:]))
 
 
@@ -48,9 +53,13 @@ def real_runs(runs: Runs, live: Sequence[int] = ()) -> Runs:
 
 def reach_in(real: Runs, day: int) -> Reach:
     """Return what a file with these real runs covers of the day with this number."""
+    return _reach_in(tuple([run[:2] for run in real]), day)
 
+
+@lru_cache(1024)
+def _reach_in(real: tuple[tuple[int, int], ...], day: int) -> Reach:
     def hours_in(day: int) -> tuple[int, ...]:
-        each = (range(max(first, 24 * day), min(last + 1, 24 * day + 24)) for first, last, _ in real)
+        each = (range(max(first, 24 * day), min(last + 1, 24 * day + 24)) for first, last in real)
         return tuple(hour for own in each for hour in own)
 
     return (

@@ -7,9 +7,10 @@ from msgspec.structs import replace
 
 from hypersum.matrix.keys import Section
 from hypersum.matrix.summary import Summary
+from hypersum.plan.retracted import Retracted
 from hypersum.plan.stored import Ref
 
-FORMAT_VERSION, OLDEST_FORMAT = 3, 2
+FORMAT_VERSION, OLDEST_FORMAT = 4, 2
 MAX_WRITERS = 1024  # That an operator may declare for one tap.
 SHORT_TOP = 100  # The entries of each top list in a whole period's stored summary.
 Sums = tuple[tuple[Section, int, int, int], ...]  # For each section: cells, packets and fingerprint.
@@ -23,12 +24,14 @@ class TileEntry(Struct, frozen=True, array_like=True, gc=False):
     ref: Ref  # The base.
     cells: int  # Of the sum, over all sections.
     additions: tuple[Ref, ...] = ()  # Oldest first. Each is in the tile format, with keys in [lo, hi).
-    # Of a tile of services, or of a bare page of release 0.6.0. `cells` is then an upper bound.
+    # Of a tile of the table or of services, or in release 0.6.0. `cells` is then an upper bound.
     sums: Sums | None = None
+    # The node that wrote the base, and so has the tile's index. It adds to the tile even if its copy moves.
+    owner: str = ""
 
     def with_totals(self, summary: Summary) -> "TileEntry":
         sums = tuple((at, one.cells, one.packets, one.fingerprint) for at, one in summary.sections.items())
-        is_bare = sums and self.lo >= Section.SRC4_SERVICE.prefix
+        is_bare = sums and (sums[0][0].in_table or self.lo >= Section.SRC4_SERVICE.prefix)
         return replace(self, cells=summary.stored_cells, sums=sums if is_bare else None)
 
     @property
@@ -117,11 +120,17 @@ class TapHours(Struct, frozen=True):
     files: int
 
 
-class ReceiptList(Struct, frozen=True, array_like=True):
+class ReceiptList(Struct, frozen=True, array_like=True, omit_defaults=True):
     """A run of a snapshot's receipts, each with the first packet that it added."""
 
     part: Part
     count: int
+    amendment: Part | None = None  # What compactions have since changed in a long one.
+
+    @property
+    def parts(self) -> tuple[Part, ...]:
+        """`records.list_from` makes the list of their bytes."""
+        return (self.part, self.amendment) if self.amendment else (self.part,)
 
 
 class Crowd(Struct, frozen=True, order=True, array_like=True, gc=False):
@@ -156,11 +165,39 @@ class Drop(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Measured(Struct, frozen=True, omit_defaults=True):
-    """How far a snapshot's bytes and services have been added up: see `work/measuring.py`."""
+    """A snapshot's bytes and services, as releases 0.7.0 to 0.9.0 added them up. They are only read."""
 
     cutoff: int = 0
     roots: tuple[Part, ...] = ()  # A manifest for each of `MEASURES`, of the receipts up to that one.
     lacks: str = ""  # Why they can get no further.
+
+
+class Table(Struct, frozen=True, omit_defaults=True):
+    """Where a snapshot's table is, and how far it has been added up. It follows the links."""
+
+    root: Part | None = None  # Its manifest, once it has a receipt.
+    after: int = 0  # It has the receipts after this one. If that isn't 0, `Measured` has the earlier ones.
+    cutoff: int = 0  # It has them up to this one.
+    without: tuple[str, ...] = ()  # Thinned away: "quiet minutes", "minutes", "hours".
+    lacks: str = ""  # Why it can get no further.
+    spent: int = 0  # It was begun again, so the leaves of the receipts up to this one are not to be used.
+    credits: tuple[tuple[int, str], ...] = ()  # The number and tap of each receipt not under its sender.
+
+
+class Totals(Struct, frozen=True, array_like=True, gc=False):
+    """The sums by which a table is checked against receipts. All but the packets are fingerprints."""
+
+    packets: int = 0  # Of its rows.
+    rows: int = 0
+    minute_packets: int = 0  # Of the taps' minutes.
+    taps: int = 0
+    destinations: int = 0
+
+
+def is_whole(cutoff: int, left_out: Collection[int], table: Table | None, measured: Measured | None) -> bool:
+    """Whether a snapshot's table has all its receipts. In an earlier release's, `measured` must have."""
+    own = table or measured
+    return bool(own and own.cutoff == cutoff and not left_out)
 
 
 class Manifest(Struct, frozen=True):
@@ -189,13 +226,18 @@ class Manifest(Struct, frozen=True):
     other_lives: dict[str, int] = {}  # Nor this: where an archive has the day too, with how many packets.
     measured: Measured | None = None  # Never stored either: that of its `Snapshot`.
     silent_taps: tuple[str, ...] = ()  # Unlisted taps that are in the day before, and not in this one.
-    reach: dict[int, int] = {}  # Only in those of bytes: see `measuring.reach_of`.
     drops: dict[str, tuple[Drop, ...]] = {}  # Of the taps that have some. None has before release 0.10.0.
     merged: dict[str, dict[int, int]] = {}  # The same for `HourCount.merged`, by hour.
+    retracted: tuple[Retracted, ...] = ()  # Every file that has ever been retracted from the day.
+    table: Table | None = None  # Never stored: that of its `Snapshot`.
+    # Only a table's own manifest has the next two.
+    tap_names: tuple[str, ...] = ()  # From number 1 on.
+    thinned: dict[str, Totals] = {}  # By tap, how far its tiles fall short of its receipts, modulo 2^64.
 
     @property
-    def is_measured(self) -> bool:
-        return bool(self.measured and self.measured.cutoff == self.cutoff and not self.left_out)
+    def is_whole(self) -> bool:
+        """Whether all its receipts' further columns have been added up. `table.lacking` says which."""
+        return is_whole(self.cutoff, self.left_out, self.table, self.measured)
 
     def tile_lists(self) -> list[Part]:
         """Return the records that name its tiles. `pages.tiles_of` decodes each."""
@@ -204,7 +246,7 @@ class Manifest(Struct, frozen=True):
     def parts(self) -> list[Part]:
         """Return every record that it names."""
         pages = (part for period in self.periods.values() for part in period.parts())
-        return [*pages, *(run.part for run in self.lists)]
+        return [*pages, *(part for run in self.lists for part in run.parts)]
 
     @property
     def files(self) -> int:

@@ -13,7 +13,10 @@ from hypersum.plan.suspicion import Findings, Suspicion
 
 # The remedies that a refusal names.
 SEPARATE = "If they are separate observations, give --separate"
-REPLACE = "To count it in the other's place, `hypersum delete` their days and fill those again"
+REPLACE = (
+    "To count it in the other's place, first run `hypersum retract DAYS --file RECEIPT`, or if captures "
+    "have expired, `hypersum delete` their days and fill those again"
+)
 Around = Mapping[str, tuple[Day, Ledger]]  # The days that a decision looks at, by name.
 
 
@@ -25,6 +28,7 @@ class Offer(Struct, frozen=True):
     separate: bool = False  # Its sender says that it is neither a copy nor a merge.
     findings: Findings = Findings()
     all_days: tuple[str, ...] = ()  # Of its file, if only some of them are asked.
+    identities: Mapping[int, bytes] = {}  # If asked: its identity after some numbers of packets.
 
     @property
     def chain_days(self) -> list[str]:
@@ -43,6 +47,7 @@ class Verdict(Struct, frozen=True):
     wants_old_head: bool = False
     suspicion: Suspicion | None = None  # Read whether it is a copy or a merge.
     lacking: tuple[str, ...] = ()  # Its `stray_days` that were passed over. Its sender then gets no `ack`.
+    wants_identity: int = 0  # Find its identity after so many packets.
 
 
 def stray_days(segment: Segment) -> list[str]:

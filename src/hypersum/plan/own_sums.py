@@ -39,7 +39,7 @@ def _bounded(leaves: Sequence[LeafEntry], shape: Shape) -> Iterator[Group]:
 
 
 def order_of(group: Group, day: str, round_id: str, shape: Shape) -> Order:
-    inputs = tuple(Input(FIRST, LAST, leaf.ref, (number, number + 1)) for number, leaf in enumerate(group, 1))
+    inputs = tuple(Input(FIRST, LAST, leaf.ref, (n, n + 1), tap=leaf.tap) for n, leaf in enumerate(group, 1))
     return Order(day, round_id, FIRST, LAST, inputs, MAX_TILES * shape.tile_cells, shape.sample_stride, False)
 
 
@@ -49,4 +49,4 @@ def sum_of(group: Group, result: Result) -> LeafEntry | None:
     [tile], samples = result.tiles, sorted(key for leaf in group for key in leaf.samples)
     count = len(samples) * tile.cells // sum(leaf.cells for leaf in group)
     kept = tuple(samples[(2 * at + 1) * len(samples) // (2 * count)] for at in range(count))
-    return LeafEntry(group[0].epoch_hour, tile.ref, tile.cells, kept)
+    return LeafEntry(group[0].epoch_hour, tile.ref, tile.cells, kept, group[0].kind)

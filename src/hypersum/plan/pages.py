@@ -10,6 +10,7 @@ from hypersum.errors import InvariantError
 from hypersum.matrix.keys import Section
 from hypersum.matrix.summary import Floors, SectionSummary, Summary, merge
 from hypersum.plan import records
+from hypersum.plan.archived import archived_tile, is_archived
 from hypersum.plan.cuts import overlapping, stored_weight, tile_weight
 from hypersum.plan.manifest import BandPage, Page, Part, Period, TileEntry
 
@@ -39,13 +40,18 @@ def tiles_of(data: bytes) -> tuple[TileEntry, ...]:
     return records.unpack(data, TileList).tiles
 
 
+def listed_in(part: Part, data: bytes) -> tuple[TileEntry, ...]:
+    """The same for a cluster's reader, given where the list was read from."""
+    return tuple(map(archived_tile, tiles_of(data))) if is_archived(part.ref) else tiles_of(data)
+
+
 def summary_of(data: bytes) -> Summary:
     """Decode the summary of a band, of a period, or of a whole page."""
     return records.unpack(data, _Summarized).summary
 
 
 def read_tiles(read: ReadPart, period: Period) -> tuple[TileEntry, ...]:
-    return tuple(tile for part in period.tile_lists() for tile in tiles_of(read(part)))
+    return tuple(tile for part in period.tile_lists() for tile in listed_in(part, read(part)))
 
 
 def read_page(read: ReadPart, period: Period) -> Page:

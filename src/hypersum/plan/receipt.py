@@ -15,7 +15,7 @@ from hypersum.capture.holes import Holes, within
 from hypersum.capture.sample import NEVER_US, US
 from hypersum.periods import day_of
 from hypersum.plan.file_runs import Runs, kept_runs, live_hours, reach_in, real_runs, runs_with
-from hypersum.plan.stored import PackedPieces, Piece, Stored, join_hours, pack, unpack
+from hypersum.plan.stored import LeafEntry, PackedPieces, Piece, Stored, join_hours, pack, unpack
 from hypersum.plan.strays import Strays, number_of, stray_hours, strays_by_day
 
 
@@ -74,10 +74,17 @@ class OldDigest(Struct, frozen=True, gc=False):
     head: bytes
 
 
+class Batch(Struct, frozen=True, array_like=True, gc=False):
+    """The leaves that a bundle's appends of one day have together: see `batches.py`."""
+
+    members: int
+    leaves: tuple[LeafEntry, ...]  # Of both kinds.
+
+
 class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     """A file, or one live append. Its name decides nothing."""
 
-    upload: str  # The owner of its blobs.
+    upload: str  # No other upload has this id.
     tap: str
     name: str
     received_s: float
@@ -94,6 +101,18 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     commons: tuple[Common, ...] = ()
     holes: Holes = ()  # Only in a day's own copy: the packets that the day has from other files.
     strays: Strays = Strays()  # Only in a day's own copy too. Releases before 0.8.0 noted none.
+    batch: Batch | None = None  # If it has one, its pieces have no leaves.
+
+    @property
+    def owner(self) -> str:
+        """The id in the names of its blobs."""
+        return self.stored.excerpt.owner if self.stored and self.stored.excerpt else self.upload
+
+    @property
+    def link_leaves(self) -> list[LeafEntry]:
+        """The leaves from which the links can get its packets."""
+        shared = (leaf for leaf in (self.batch.leaves if self.batch else ()) if leaf.kind is Kind.PACKETS)
+        return [*shared, *(leaf for piece in self.pieces for leaf in piece.leaves)]
 
     @property
     def is_readable(self) -> bool:
@@ -113,17 +132,22 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
         return self.packed.census
 
     @property
+    def mirror(self) -> bool:
+        """Whether it is counted inside its packets' tunnel."""
+        return self.census.mirror
+
+    @property
     def marks(self) -> bytes:
         """Those of its sample. Releases before 0.7.0 took none."""
         return self.census.sample.marks or b"" if self.census.sample else b""
 
     @property
     def first(self) -> int:
-        return self.census.first
+        return self.packed.census.first
 
     @property
     def end(self) -> int:
-        return self.census.end
+        return self.packed.census.end
 
     @property
     def identity(self) -> bytes:
@@ -172,27 +196,35 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     @property
     def days(self) -> tuple[str, ...]:
         """Those of its hours. A day's own copy has only that day's."""
-        return tuple(day_of(24 * day) for day in sorted({h.epoch_hour // 24 for h in self.census.hours}))
+        if len(hours := self.packed.census.hours) == 1:
+            return (day_of(hours[0].epoch_hour),)
+        return tuple(day_of(24 * day) for day in sorted({hour.epoch_hour // 24 for hour in hours}))
 
     @property
     def main_hours(self) -> tuple[HourCount, ...]:
         """Its hours without the stray ones. For a day's own copy, ask its receipt."""
-        strays = stray_hours(self.census.hours, before=self.first)
-        return tuple(hour for hour in self.census.hours if hour.epoch_hour not in strays)
+        if len(hours := self.packed.census.hours) < 2:
+            return hours
+        strays = stray_hours(hours, before=self.first)
+        return tuple(hour for hour in hours if hour.epoch_hour not in strays)
 
     @property
     def real_runs(self) -> Runs:
         """Those of an append's file so far that aren't stray. A copy that lacks some of its days has none."""
         if not (self.parent and self.parent.runs) or self.elsewhere:
             return ()
-        hours = self.census.hours
-        return real_runs(runs_with(self.parent.runs, hours), live_hours(hours, self.received_s))
+        runs = runs_with(self.parent.runs, hours := self.packed.census.hours)
+        return runs if len(runs) == 1 else real_runs(runs, live_hours(hours, self.received_s))
 
     @property
     def strays_so_far(self) -> frozenset[int]:
         """An append's hours that are stray in its file. If it has several days, `strays` has them."""
-        real, hours = self.real_runs, (hour.epoch_hour for hour in self.census.hours)
-        return frozenset(at for at in hours if real and not any(lo <= at <= hi for lo, hi, _ in real))
+        runs, hours = self.parent.runs if self.parent else (), self.packed.census.hours
+        if len(runs_with(runs, hours) if runs else ()) < 2 or not (real := self.real_runs):
+            return frozenset()
+        return frozenset(
+            h.epoch_hour for h in hours if not any(lo <= h.epoch_hour <= hi for lo, hi, _ in real)
+        )
 
     @property
     def elsewhere(self) -> int:
@@ -236,8 +268,10 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
 
     def expired(self) -> "Segment":
         """Return what is remembered of a capture that is no longer kept."""
-        packed = pack([replace(piece, leaves=(), carry=None) for piece in self.pieces], self.census.sample)
-        return replace(self, packed=packed, trimmed=(), stored=None, path=None)
+        packed = pack(
+            [replace(piece, leaves=(), table=(), carry=None) for piece in self.pieces], self.census.sample
+        )
+        return replace(self, packed=packed, trimmed=(), stored=None, path=None, batch=None)
 
     def within(self, day: str) -> "Segment":
         """Return it with only one day's hours and leaves."""
@@ -285,6 +319,12 @@ class Receipt(Struct, frozen=True, gc=False):
     other_days: tuple[str, ...] = ()
     compacts_from: int = 0  # It stands for the receipts of its capture from this number up to its own.
     resent: bool = False  # Its bytes are those of a later upload, which added nothing.
+    sent_by: str = ""  # The tap that sent it, if another has since got the credit.
+
+    @property
+    def sender(self) -> str:
+        """The tap that sent it, whichever has the credit."""
+        return self.sent_by or self.segment.tap
 
     @property
     def id(self) -> str:
@@ -342,7 +382,8 @@ class Receipt(Struct, frozen=True, gc=False):
         return replace(self, first=first, hours=hours, rules=tuple(sorted({p.census.rule for p in pieces})))
 
     def credited_to(self, tap: str) -> "Receipt":
-        return replace(self, segment=replace(self.segment, tap=tap))
+        sent_by = "" if tap == self.sender else self.sender
+        return replace(self, segment=replace(self.segment, tap=tap), sent_by=sent_by)
 
     def relocated(self, copy: Segment) -> "Receipt":
         """Return it with the bytes of a later upload of the same packets. Its labels and facts stay."""
@@ -380,6 +421,7 @@ class Ack(Struct, frozen=True):
     start: str = ""  # The identity of its first 100 packets. It tells apart files that have one `head`.
     runs: Runs = ()  # For the `Parent` of an append to it.
     fragments: int = 0  # IP fragments other than first ones, which `tunnelled` can't count.
+    other_mirror: tuple[str, ...] = ()  # Those of `days` that had counted it with the other `--mirror`.
 
     @classmethod
     def of(

@@ -23,13 +23,14 @@ from hypersum.plan.tree import Task
 TASKS_PER_CORE = 4  # Some compute while others wait, and those that start together share their inputs.
 # Of those places. A worker's pinned tasks are neighbours, and should all start together.
 PINNED_SHARE, KEPT_SHARE = 1 / 2, 1 / 256
+SLIGHT_SHARE = 1 / 8  # So those of all hours start together, and share their calls to each holder.
 PLACE_WEIGHT = 2**22  # Additions that start together are all in memory, where so much takes about 50 MB.
-SLOW_S = 0.7  # No attempt is slow before this,
+SLOW_S = 0.35  # No attempt is slow before this, or twice this unless it only adds to tiles,
 SLOW_FACTOR = 3  # nor before this many times the median of its level,
 SLOW_S_EACH = 6e-7  # nor before this for each unit of its weight, unless its worker is down.
-# A pinned task gets longer. Another worker has none of its tiles decoded, and what it makes lies in the wrong
-# place for later rounds.
-PINNED_SLOWNESS = 1.4  # Times SLOW_S.
+# A pinned task that writes tiles gets longer, since what another worker makes lies in the wrong place for
+# later rounds. One that adds to tiles leaves them with their owner, whose index soon catches up.
+PINNED_SLOWNESS = 2.8  # Times SLOW_S.
 BACKGROUND_PATIENCE = 5  # Times its whole limit, if nobody waits.
 LOOK_S = 0.05  # Between looks at all attempts, since one for each result would cost tasks times tasks.
 MAX_ATTEMPTS_AT_ONCE = 3
@@ -56,10 +57,20 @@ class Attempt:
 
 
 def _places(task: Task) -> float:
+    """Return how much of a core's room it takes. A large partial holds both its inputs and its sum."""
+    if task.is_slight:
+        return SLIGHT_SHARE
     if not task.kept:
-        return PINNED_SHARE if task.pinned else 1
+        return PINNED_SHARE if task.pinned else max(1, 2 * task.stretch.weight / PLACE_WEIGHT)
     added = task.stretch.weight - sum(tile_weight(tile) // READ_SHARE for tile in task.old)
     return max(KEPT_SHARE, added / PLACE_WEIGHT)
+
+
+def _owned(result: Result, task: Task, worker: str) -> Result:
+    """A worker owns the tiles that it writes, but none that it only adds to."""
+    bases = {tile.ref for tile in task.old}
+    tiles = (tile if tile.ref in bases else replace(tile, owner=worker) for tile in result.tiles)
+    return replace(result, tiles=tuple(tiles))
 
 
 class Schedule:
@@ -68,7 +79,6 @@ class Schedule:
     ) -> None:
         """Guests only take tasks that are near them. A round that nobody awaits can be `patient`."""
         self._patience = BACKGROUND_PATIENCE if patient else 1
-        self.least_slow_s = SLOW_S  # No attempt on a worker that is up gets a second one sooner.
         self.results: dict[int, Result] = {}
         self._floors = defaultdict[int | None, RisingFloors](RisingFloors)  # By period.
         self.tasks: dict[int, Task] = {}
@@ -94,16 +104,25 @@ class Schedule:
     def finished(self) -> bool:
         return len(self.results) == len(self.tasks)
 
+    def weights(self, tasks: Sequence[Task]) -> Collection[int]:
+        """Return how much of these finished tasks each worker did."""
+        done = Counter[str]()
+        for task in tasks:
+            done[self._makers[task.id]] += task.stretch.weight
+        return done.values()
+
     def add(self, tasks: Sequence[Task]) -> None:
-        """Queue each task near its inputs, unless that would overload a worker."""
-        load = dict.fromkeys(self._cores, 0.0)
+        """Queue each task near its inputs, unless that would overload a worker or part a seat's tasks."""
+        load, seated = dict.fromkeys(self._cores, 0.0), dict[str, str]()
         fair = sum(task.stretch.weight for task in tasks) / sum(map(self._cores.__getitem__, self._team))
         # Pinned tasks stay in key order, so that those which are stolen are neighbours too.
         for task in sorted(
             tasks, key=lambda task: (not task.pinned, 0 if task.pinned else -task.stretch.weight)
         ):
-            near = [w for w in task.near if self._may(w, task) and (task.pinned or load[w] <= fair)]
-            worker = near[0] if near and task.pinned else min(near or self._team, key=load.__getitem__)
+            stays = task.pinned or task.seat
+            near = [w for w in task.near if self._may(w, task) and (stays or load[w] <= fair)]
+            worker = near[0] if near and stays else min(near or self._team, key=load.__getitem__)
+            worker = seated.setdefault(task.seat, worker) if task.seat else worker
             load[worker] += (task.stretch.weight + 1) / self._cores[worker]
             self.tasks[task.id] = task
             self._queues[worker].append(task)
@@ -126,12 +145,28 @@ class Schedule:
             for worker in self._thieves([w for w in usable if self._free[w] > 0], now_s, far=far):
                 while self._free[worker] > 0 and (task := self._steal(worker, now_s, far=far)):
                     started.append(self._begin(task, worker, now_s))
+        seconds = dict[frozenset[str], str]()  # Slight tasks that were together stay together.
+        seats = defaultdict[tuple[str, frozenset[str]], list[Task]](list)
         for task in self._slow(now_s):
-            busy = {attempt.worker for attempt in self._running[task.id]}
-            if idle := [w for w in usable if self._free[w] > 0 and w not in busy and self._may(w, task)]:
-                near = [worker for worker in idle if worker in task.near]
-                started.append(self._begin(task, max(near or idle, key=self._free.__getitem__), now_s))
+            busy = frozenset(attempt.worker for attempt in self._running[task.id])
+            if task.seat:
+                seats[task.seat, busy].append(task)
+            elif idle := [w for w in usable if self._free[w] > 0 and w not in busy and self._may(w, task)]:
+                near = [w for w in idle if w in task.near or (task.is_slight and w == seconds.get(busy))]
+                seconds[busy] = max(near or idle, key=self._free.__getitem__)
+                started.append(self._begin(task, seconds[busy], now_s))
+        for (_, busy), tasks in seats.items():
+            others = [w for w in usable if w in self._members and w not in busy]
+            started += self._repeat_together(tasks, others, now_s)
         return started
+
+    def _repeat_together(self, tasks: Sequence[Task], others: Sequence[str], now_s: float) -> list[Attempt]:
+        """Begin a seat's slow tasks on one more worker, once one has room for all, or for a core's worth."""
+        worker = max(others, key=self._free.__getitem__, default="")
+        room = round(self._free[worker] / SLIGHT_SHARE) if worker else 0
+        if room < min(len(tasks), TASKS_PER_CORE / SLIGHT_SHARE):
+            return []
+        return [self._begin(task, worker, now_s) for task in tasks[:room]]
 
     def on_result(self, attempt: Attempt, result: Result, now_s: float) -> None:
         task = attempt.task
@@ -143,6 +178,8 @@ class Schedule:
                 result = replace(
                     result, summaries=tuple(map(self._floors[task.period].trimmed, result.summaries))
                 )
+            if task.period is not None:
+                result = _owned(result, task, attempt.worker)
             self.results[task.id], self._makers[task.id] = result, attempt.worker
             self._producers.update({tile.ref.blob: task.id for tile in result.tiles if not task.kept})
             insort(self._took_s[task.level], now_s - attempt.started_s)
@@ -209,7 +246,7 @@ class Schedule:
         if task.pinned and owner not in self._down:
             stuck = waited_s > self._limit_s(task) * (2 if far else 1)
         else:
-            stuck = waited_s > SLOW_S
+            stuck = waited_s > 2 * SLOW_S
         stuck |= len(self._queues[owner]) > LONG_QUEUE and not task.pinned
         if far:
             return self._members if stuck or owner not in task.near or task.period is None else ()
@@ -233,12 +270,16 @@ class Schedule:
 
     def _limit_s(self, task: Task) -> float:
         took = self._took_s.get(task.level)
-        usual_s = SLOW_FACTOR * took[len(took) // 2] if took else 2 * SLOW_S
-        limit_s = max(SLOW_S, usual_s, SLOW_S_EACH * max(task.stretch.weight, self._shares.get(task.id, 0)))
-        return max(limit_s, PINNED_SLOWNESS * SLOW_S) * self._patience if task.pinned else limit_s
+        usual_s = SLOW_FACTOR * took[len(took) // 2] if took else 4 * SLOW_S
+        limit_s = max(usual_s, SLOW_S_EACH * max(task.stretch.weight, self._shares.get(task.id, 0)))
+        if task.kept and self._patience == 1:
+            return max(limit_s, SLOW_S)
+        if task.pinned:
+            return max(limit_s, PINNED_SLOWNESS * SLOW_S) * self._patience
+        return max(limit_s, 2 * SLOW_S)
 
     def _is_slow(self, attempts: Sequence[Attempt], now_s: float) -> bool:
-        limit_s = max(self.least_slow_s, self._limit_s(attempts[0].task))
+        limit_s = self._limit_s(attempts[0].task)
         absent = all(attempt.worker in self._down for attempt in attempts)
         return now_s - attempts[-1].started_s > (SLOW_S if absent else len(attempts) * limit_s)
 

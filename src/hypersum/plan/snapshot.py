@@ -19,6 +19,9 @@ class Level(Struct, frozen=True):
 
     tasks: int
     ended_s: float  # Since the band started.
+    half_s: float = 0  # When half of its tasks had ended.
+    weight: int = 0  # Of all its tasks,
+    most_weight: int = 0  # and of those of the worker that did most.
 
 
 class BandResult(Struct, frozen=True):
@@ -56,22 +59,30 @@ def check(
     receipts: Iterable[Receipt],
     base: Mapping[int, Page | Period] = {},
     kind: Kind = Kind.PACKETS,
+    *,
+    has_hours: bool = True,
 ) -> None:
     """Raise unless every period is whole, and holds just `base` and the receipts, in both orientations."""
     expected = expected_totals(receipts, base, kind)
+    expected = expected if has_hours else {WHOLE_DAY: expected[WHOLE_DAY]}
     if expected.keys() != pages.keys():
         raise InvariantError(f"{day}: receipts have periods {sorted(expected)}, and tiles {sorted(pages)}")
     for period, page in pages.items():
         name = day if period == WHOLE_DAY else f"{day} hour {period}"
-        ranges = page.ranges()
-        if [FIRST, *(hi for _, hi in ranges)] != [*(lo for lo, _ in ranges), LAST]:
-            raise InvariantError(f"{name}: the tiles leave a gap or overlap")
+        require_all_keys(name, page)
         for by_destination in False, True:
             if (found := page.total(by_destination)) != expected[period]:
                 raise InvariantError(
                     f"{name}: {kind.name.lower()} and fingerprint are {found} in the tiles "
                     f"but {expected[period]} in the receipts"
                 )
+
+
+def require_all_keys(name: str, page: Page | Period) -> None:
+    """Raise unless each key lies in just one of a period's ranges."""
+    ranges = page.ranges()
+    if [FIRST, *(hi for _, hi in ranges)] != [*(lo for lo, _ in ranges), LAST]:
+        raise InvariantError(f"{name}: the tiles leave a gap or overlap")
 
 
 def has_tap_hours(taps: Mapping[str, TapHours], receipts: Sequence[Receipt]) -> bool:

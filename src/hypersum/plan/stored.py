@@ -11,7 +11,7 @@ from typing import Annotated
 from msgspec import DecodeError, Meta, Raw, Struct, msgpack
 from msgspec.structs import replace
 
-from hypersum.capture.census import HourCount, Kind, PieceCensus, largest
+from hypersum.capture.census import WITH_TABLE, HourCount, Kind, PieceCensus, largest
 from hypersum.capture.holes import Holes
 from hypersum.capture.sample import Sample, joined
 from hypersum.errors import Corrupt, HypersumError
@@ -22,6 +22,7 @@ MAX_UNPACKED_BYTES = 2**27
 MAX_QUOTED_BYTES = 2**26  # As much as the call that ends an upload can bring.
 MAX_QUOTED_PIECES = 2**16  # Eight times those of the largest file.
 UNPACKED_KEPT, UNPACKED_KEPT_BYTES = 16, 2**26
+_NO_COLUMNS = {"opens": 0, "accepts": 0, "rows_print": None, "taps_print": None, "destinations_print": None}
 
 
 class Ref(Struct, frozen=True, array_like=True, gc=False):
@@ -39,6 +40,7 @@ class LeafEntry(Struct, frozen=True, array_like=True, gc=False, omit_defaults=Tr
     cells: int
     samples: tuple[bytes, ...]
     kind: Kind = Kind.PACKETS
+    tap: int = 0  # The number with which a leaf of the table is stamped. A round fills it in.
 
     @property
     def period(self) -> int:
@@ -71,17 +73,30 @@ class Stripe(Struct, frozen=True, array_like=True, gc=False):
         )
 
 
-class Stored(Struct, frozen=True, gc=False):
+class Excerpt(Struct, frozen=True, array_like=True, gc=False):
+    """An append's bytes, within the one stripe that all the appends of its bundle share."""
+
+    owner: str  # Of the bundle's blobs.
+    offset: int
+    size: int
+    checksum: bytes
+
+
+class Stored(Struct, frozen=True, gc=False, omit_defaults=True):
     """A capture as it was sent."""
 
     stripes: tuple[Stripe, ...]
+    excerpt: Excerpt | None = None  # Without it, the capture is all of the stripes.
 
     @property
     def size(self) -> int:
-        return sum(sum(stripe.sizes) for stripe in self.stripes)
+        return self.excerpt.size if self.excerpt else sum(sum(stripe.sizes) for stripe in self.stripes)
 
     def spans(self, offset: int, size: int) -> Iterator[tuple[Stripe, int, int, int]]:
         """Yield each data shard that a run of the file lies in, with an offset and a size within it."""
+        if excerpt := self.excerpt:
+            start, end = max(offset, 0), min(offset + size, excerpt.size)
+            offset, size = excerpt.offset + start, end - start
         for stripe in self.stripes:
             for index, shard_size in enumerate(stripe.sizes):
                 if (start := max(offset, 0)) < (end := min(offset + size, shard_size)):
@@ -98,21 +113,30 @@ class Piece(Struct, frozen=True, array_like=True, gc=False):
     leaves: tuple[LeafEntry, ...]
     carry: Ref | None = None  # What it starts from. If that is lost, the pieces before it give it again.
     skip: int = 0  # Its hours and leaves leave out the capture's packets before this one.
-    # Its leaves of bytes and services. Only `build` and a pass over them (`work/measuring.py`) make any.
-    measures: tuple[LeafEntry, ...] = ()
+    unused: tuple[LeafEntry, ...] = ()  # Where releases 0.7.0 to 0.9.0 had leaves of bytes and services.
     holes: Holes = ()  # Its hours and leaves leave these out too.
+    table: tuple[LeafEntry, ...] = ()  # Its leaves of the table. They have blobs of their own.
 
     def with_leaves(self, leaves: Sequence[LeafEntry]) -> "Piece":
         """Return it with these, which may be of any kinds."""
-        packets = tuple(leaf for leaf in leaves if leaf.kind is Kind.PACKETS)
-        return replace(self, leaves=packets, measures=tuple(x for x in leaves if x.kind is not Kind.PACKETS))
+        packets, table = (tuple(leaf for leaf in leaves if leaf.kind is kind) for kind in WITH_TABLE)
+        return replace(self, leaves=packets, unused=(), table=table)
+
+    def leaves_of(self, kind: Kind) -> tuple[LeafEntry, ...]:
+        """Return those of the links, or those of the table."""
+        return self.table if kind is Kind.TABLE else self.leaves
+
+    @property
+    def all_leaves(self) -> tuple[LeafEntry, ...]:
+        """Its leaves of every kind."""
+        return (*self.leaves, *self.table)
 
     def within(self, day: str) -> "Piece":
         number = start_s(day) // DAY_S
         hours = tuple(hour for hour in self.census.hours if hour.epoch_hour // 24 == number)
         if len(hours) == len(self.census.hours):  # Only those have leaves.
             return self
-        leaves = [leaf for leaf in (*self.leaves, *self.measures) if leaf.epoch_hour // 24 == number]
+        leaves = [leaf for leaf in self.all_leaves if leaf.epoch_hour // 24 == number]
         return replace(self, census=replace(self.census, hours=hours)).with_leaves(leaves)
 
 
@@ -145,6 +169,7 @@ def pack(pieces: Sequence[Piece], sample: Sample | None = None) -> PackedPieces:
         stated=largest(statement for one in each for statement in one.stated),
         misread_form=max(one.misread_form for one in each),
         rule=each[-1].rule,
+        mirror=each[-1].mirror,
         left_over=each[-1].left_over,
         sure=each[-1].sure,
         before_last=each[-1].before_last,
@@ -217,19 +242,34 @@ def join_hours(hours: Iterable[HourCount]) -> tuple[HourCount, ...]:
                 before.span and hour.span and before.span.then(hour.span),
                 before.dropped + hour.dropped,
                 before.merged + hour.merged,
+                *_joined_columns(before, hour),
             )
         sums[hour.epoch_hour] = hour
     return tuple(hour for _, hour in sorted(sums.items()))
 
 
+def _joined_columns(one: HourCount, other: HourCount) -> tuple[int, ...]:
+    """Return the sums of the last five fields, or nothing unless both have them."""
+    if not (one.has_prints and other.has_prints):
+        return ()
+    return tuple((getattr(one, name) + getattr(other, name)) % 2**64 for name in _NO_COLUMNS)
+
+
+def as_of_old(hour: HourCount) -> HourCount:
+    """Return it without what a rebuild adds to a receipt of release 0.9.0."""
+    return replace(hour, span=None, dropped=0, merged=0, **_NO_COLUMNS)
+
+
 def agree(recorded: Sequence[HourCount], again: Sequence[HourCount]) -> bool:
-    """Whether a new count is as a recorded one, which may be from before bytes or spans were recorded.
+    """Whether a new count is as a recorded one, which may be from before bytes, spans or prints.
 
     Remarks aren't compared: earlier releases made none, and another form of a capture may lack its drops.
     """
 
     def is_same(old: HourCount, new: HourCount) -> bool:
         new = replace(new, bytes=None, bytes_fingerprint=0) if old.bytes is None else new
+        if not (old.has_prints and new.has_prints):
+            old, new = replace(old, **_NO_COLUMNS), replace(new, **_NO_COLUMNS)
         new = replace(new, dropped=old.dropped, merged=old.merged)
         return old == (new if old.span else replace(new, span=None))
 

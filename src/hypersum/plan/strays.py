@@ -31,10 +31,6 @@ def numbers_of(days: tuple[str, ...]) -> frozenset[int]:
     return frozenset(map(number_of, days))
 
 
-def may_be_burst(hour: HourCount) -> bool:
-    return hour.packets >= BURST and DAY_S <= hour.first_s < hour.last_s
-
-
 def consecutive(rising: Iterable[int]) -> list[list[int]]:
     groups = groupby(enumerate(rising), lambda pair: pair[1] - pair[0])
     return [[number for _, number in group] for _, group in groups]

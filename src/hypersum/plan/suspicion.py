@@ -30,13 +30,14 @@ class CopyTest(Struct, frozen=True):
 
 
 class MergeTest(Struct, frozen=True):
-    """Asks whether the whole upload has all the records of one counted file."""
+    """Asks whether the upload has all the records of one counted file."""
 
     name: str  # The file's first upload.
     portions: tuple[Portion, ...]  # A followed file has several.
     hours: tuple[HourCount, ...]
     marks: bytes  # Some of its records, which are sought first.
     is_kept: bool  # Otherwise those marks stand for it.
+    first: int  # The upload is searched from this record on.
 
 
 class Suspicion(Struct, frozen=True):

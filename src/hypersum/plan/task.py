@@ -26,6 +26,7 @@ class Input(Struct, frozen=True, array_like=True):
     ref: Ref
     covers: Coverage
     data: bytes = b""  # A *carried* partial has its cells here, and is stored nowhere.
+    tap: int = 0  # Of a leaf of the table: the number that its rows are stamped with as they are read.
 
 
 class Order(Struct, frozen=True):

@@ -213,5 +213,6 @@ class Tiling:
             yield team[bisect_right(ends, (passed - size // 2) * ends[-1] / total)].id
 
     def _holders(self, tile: TileEntry) -> tuple[str, ...]:
-        """Return the workers that hold its base, its maker first."""
-        return tuple(node for node in nodes_of(tile.ref, self._band.homes) if node in self._workers)
+        """Return its owner, and then the workers that hold its base."""
+        nodes = dict.fromkeys((tile.owner, *nodes_of(tile.ref, self._band.homes)))
+        return tuple(node for node in nodes if node in self._workers)

@@ -119,7 +119,7 @@ def _doubted_days(receipt: Receipt, day: int) -> set[int]:
 
 def notices(append: Segment, ledgers: Mapping[str, Ledger]) -> Iterator[tuple[str, Receipt]]:
     """Yield a receipt that adds nothing for each other day of an append's file whose reach it changes."""
-    if not (append.parent and (real := append.real_runs)) or append.elsewhere:
+    if not append.parent or append.days == (*dict(append.parent.days),) or not (real := append.real_runs):
         return
     if _shape(real) == _shape(real_runs(append.parent.runs)):  # As nearly always
         return

@@ -7,18 +7,20 @@ tasks are bounded in cells at every level and no worker holds the top of the tre
 from bisect import bisect_left
 from collections.abc import Generator, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import count, groupby
+from itertools import count, cycle, groupby
 
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan.bands import Band, seat_of
-from hypersum.plan.cuts import Mark, Stretch, marks_within, overlapping, recut
+from hypersum.plan.cuts import Mark, Stretch, marks_within, overlapping, recut, split, weight
 from hypersum.plan.manifest import TileEntry
+from hypersum.plan.own_sums import MAX_TILES
 from hypersum.plan.task import OLD, Coverage, Input, Order, Result
 from hypersum.plan.tiling import Cut, Tiling
 
 MIN_LEAVES_EACH = 2  # With fewer for each worker, the first level would hardly shrink anything.
 # With more reads than this for each core, a level that adds the runs up first is worth its wait and bytes.
 MAX_LAST_READS = 128
+LEVEL_READS = 200  # So many more cost as much as that level does for each tile's weight.
 
 
 @dataclass(frozen=True, eq=False)
@@ -34,6 +36,10 @@ class Task:
     kept: tuple[int, ...] = ()  # As in `Order`.
     most_cells: int = 0  # For each tile that it makes, if that is fewer than usual.
     pinned: bool = False  # As in `Cut`.
+    is_slight: bool = False  # A partial of the whole band, which costs its calls more than its cells.
+    # Whose holders a slight task of a long round reads. Tasks of one seat share their calls only if they run
+    # together, so the schedule doesn't part them. See journal/two-thousand-nodes.md.
+    seat: str = ""
 
     def order(self, band: Band, results: Mapping[int, Result]) -> Order:
         lo, hi, _ = self.stretch
@@ -81,7 +87,7 @@ def levels(band: Band, results: Mapping[int, Result]) -> Generator[list[Task], N
         hours[hour] = [
             _Run(
                 covers := (number, number + 1),
-                leaf=Input(band.lo, band.hi, leaf.ref, covers),
+                leaf=Input(band.lo, band.hi, leaf.ref, covers, tap=leaf.tap),
                 leaf_marks=[(key, band.shape.sample_stride) for key in leaf.samples],
             )
             for number, leaf in numbered
@@ -128,7 +134,8 @@ class _Tree:
         self.planned: list[Task] = []
         self._known_cuts: dict[tuple[int, tuple[_Run, ...]], list[Cut]] = {}
         self.team = [worker.id for worker in band.team]
-        self.fan_in = band.shape.fan_in * (1 + band.is_light)  # A carried input costs no call.
+        # A carried input costs no call. In a long round a further level costs more than any calls.
+        self.fan_in = band.shape.fan_in * (1 + (band.is_light or band.is_long))
         self.last_hour = max({leaf.period for leaf in band.leaves} - {WHOLE_DAY}, default=0)
 
     def flush(self) -> Generator[list[Task], None, None]:
@@ -146,7 +153,8 @@ class _Tree:
         # Neighbours on one worker fetch together.
         owners = (cut.near[:1] for period in (hour, WHOLE_DAY) for cut in self._cuts(runs, period))
         cores = sum(worker.cores for worker in (*self.band.team, *self.band.helpers))
-        return len(runs) * sum(1 for _ in groupby(owners)) > MAX_LAST_READS * cores
+        level_reads = LEVEL_READS * weight(self._marks(runs)) // self.band.shape.tile_cells
+        return len(runs) * sum(1 for _ in groupby(owners)) > MAX_LAST_READS * cores + level_reads
 
     def gather_leaves(self, runs: list[_Run]) -> list[_Run]:
         """Of many leaves, worker i of every team adds those that lie on team i. Then it has few peers."""
@@ -166,11 +174,21 @@ class _Tree:
         # Where a node's tasks would only queue for its one core, only more than a usual share is cut.
         alone = worker and all(member.cores == 1 for member in band.team)
         target = band.gather_weight if alone else band.task_weight
+        if band.is_long:  # Each slice takes a block too many, so few large tasks cost less.
+            share = len(band.samples) * band.shape.sample_stride // sum(one.cores for one in band.team)
+            target = max(target, min(share // 3, MAX_TILES * band.shape.tile_cells))
+        # A burst would keep the few gatherers for as long as it then keeps all its helpers.
+        helpers = band.helpers[band.seats.index(worker) % band.gatherers :: band.gatherers] if worker else ()
+        crew = [worker, *(helper.id for helper in helpers)]
         for index in range(groups):
             own = runs[len(runs) * index // groups : len(runs) * (index + 1) // groups]
             near = tuple(team[len(team) * index // groups : -(-len(team) * (index + 1) // groups)])
-            stretches = recut(band.lo, band.hi, (), self._marks(own), target)
-            totals.append(self._plan(own, None, [Cut(stretch, near) for stretch in stretches]))
+            stretches = recut(band.lo, band.hi, (), marks := self._marks(own), target)
+            cuts = [Cut(stretch, near) for stretch in stretches]
+            if helpers:
+                stretches = split(band.lo, band.hi, marks, len(crew) * -(-len(stretches) // len(crew)))
+                cuts = [Cut(stretch, (one,)) for stretch, one in zip(stretches, cycle(crew))]
+            totals.append(self._plan(own, None, cuts, worker if band.is_long else ""))
         return totals
 
     def add(self, runs: list[_Run], *, period: int) -> _Run:
@@ -196,7 +214,9 @@ class _Tree:
         marks += [mark for run in runs for task in run.tasks for mark in self.results[task.id].marks]
         return sorted(marks)
 
-    def _plan(self, runs: list[_Run], period: int | None, cuts: Sequence[Cut]) -> _Run:
+    def _plan(self, runs: list[_Run], period: int | None, cuts: Sequence[Cut], seat: str = "") -> _Run:
+        least_weight = self.band.shape.least_task_weight
+        is_slight = period is None and len(cuts) == 1 and cuts[0].stretch.weight <= least_weight
         tasks = [
             Task(
                 id=next(self.ids),
@@ -210,6 +230,8 @@ class _Tree:
                 kept=cut.kept,
                 most_cells=cut.most_cells,
                 pinned=cut.pinned,
+                is_slight=is_slight,
+                seat=seat if is_slight else "",
             )
             for cut in cuts
         ]

@@ -44,12 +44,20 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tr
     audit_every_s: float = 30
     repair_bytes_per_s: float = 100e6  # For each node.
     scrub_bytes_per_s: float = 2e6  # For each node.
-    disk_bytes: int = 0  # A node's quota. 0 means the whole file system.
+    # A node's quota, which leaves room for other programs. It is off, at 0, since a node usually has its
+    # disk to itself. Set it on a disk that is shared: see journal/bad-disks.md.
+    disk_bytes: int = 0
     data_stripes: int = 4  # 1 keeps three copies, as clusters under six nodes do. Any other means 4+2.
     tile_cells: int = 2_000_000
     fan_in: int = 32
-    # Lets `hypersum archive` remove days so long after their end. 0 keeps all: see journal/archive.md.
+    # Lets `hypersum archive` remove days so long after their end: at 30, a large site's 30 months need a
+    # projected 10 TB of disks and not 301. It is off, at 0, since the archive then has the only copy. Set it
+    # once the archive is as safe as the cluster: see journal/archive.md and journal/reading-through.md.
     keep_days: float = 0
+    # The same runs thin expired days in the home archive, and delete them there. Both give up data for
+    # room, so they are off until an operator has a budget to keep: see journal/reading-through.md.
+    keep_hours_days: float = 0
+    keep_archived_days: float = 0
 
     def __post_init__(self) -> None:
         least = {"data_stripes": 1, "tile_cells": 1, "fan_in": 2}
@@ -57,6 +65,11 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=Tr
         for name, value in msgspec.structs.asdict(self).items():
             if not least.get(name, 0) <= value < math.inf:
                 raise ValueError(f"{name} is {value}, but must be finite and at least {least.get(name, 0)}")
+        for name in "keep_hours_days", "keep_archived_days":
+            if getattr(self, name) and not 0 < self.keep_days <= getattr(self, name):
+                raise ValueError(f"{name} needs keep_days, which must be above 0 and no greater than it")
+        if self.keep_hours_days > self.keep_archived_days > 0:
+            raise ValueError("keep_hours_days must be no greater than keep_archived_days")
 
     def shared(self) -> "Settings":
         """Leave out what each node may choose for itself. The catalog holds the rest."""
@@ -115,6 +128,7 @@ class ClientConfig(Struct, frozen=True, forbid_unknown_fields=True, omit_default
     token: str
     ca_certificate: str  # The PEM text, so that the file stands alone.
     proxy: str | tuple[str, ...] = ()  # host:port of CONNECT proxies, any of which reaches every node.
+    tap: str = ""  # The one that its token is bound to. Only `tap units` reads it, and it allows nothing.
 
 
 def load(path: Path, kind: type[T]) -> T:

@@ -7,7 +7,8 @@ A reader sends its jobs to one node. A job may share work out, and then sends jo
 to fetch. `<query>` is 16 hexadecimal digits, which name all the scratch of one question.
 
 A reader that has been asking for some seconds adds `?steady`. Its wide sweeps then wait from a close's first
-signs, as other work that can wait does. Those of a single question wait only for the close's round.
+signs, as other work that can wait does. So do all wide jobs on a node that has several readers' jobs. Those
+of a lone question wait only for the close's round.
 """
 
 import re
@@ -86,7 +87,7 @@ class JobSite(Protocol):
         """Note that the query's scratch is still needed."""
 
     def stand_back(self) -> None:
-        """Wait for a close to end, before a wide sweep is handed out."""
+        """Wait for a close to end. A wide question does so before each step, in every role."""
 
     def pause(self) -> None:
         """Give way to uploads and rounds. Raises if the reader has gone."""

@@ -1,6 +1,8 @@
 """What nodes say to each other, as MessagePack. `server/rights.py` says who may make each call."""
 
 from dataclasses import dataclass
+from enum import IntEnum
+from typing import Literal
 
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
@@ -10,11 +12,12 @@ from hypersum.capture.census import COUNTING_RULE, ONLY_PACKETS, Kind
 from hypersum.capture.holes import Holes
 from hypersum.capture.sample import Query
 from hypersum.plan.admission import Offer, Verdict
-from hypersum.plan.bands import Worker
 from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Parent, Segment
-from hypersum.plan.stored import Piece, Ref, Stored, Stripe
+from hypersum.plan.sifting import Sifting
+from hypersum.plan.stored import LeafEntry, Piece, Ref, Stored
 from hypersum.plan.task import Order, Result
+from hypersum.plan.thinning import Thinned, Thinning
 from hypersum.protocol.api import Call, Member, NodeReport, Signed
 from hypersum.protocol.uploads import Lease, OpenUpload
 from hypersum.protocol.view import Tokens
@@ -54,6 +57,13 @@ class Echo(Struct, frozen=True):
         return xxh3_64_intdigest(msgpack.encode(replace(self, report=report, sent_s=0, seal=b"")))
 
 
+class Hold(IntEnum):
+    """Which new shards wait for a backlog's round. It counts as so much load: see `node/readiness.py`."""
+
+    NONE = 0
+    ALL = 3
+
+
 class Heartbeat(Signed[Echo], frozen=True):
     coordinator: str  # Its address.
     witness: Witness
@@ -66,7 +76,9 @@ class Heartbeat(Signed[Echo], frozen=True):
     bands: tuple[
         tuple[str, tuple[bytes, ...]], ...
     ] = ()  # The last days added to, and where their bands begin.
-    pause_s: float = 0  # Between a relay's batches of calls. It is 0 unless there is a backlog.
+    pause_s: float = 0  # Between a node's batches of calls. It is 0 unless there is a backlog.
+    gap_s: float = 0  # The same, while many taps are sending: see `control/state/pace.py`.
+    collectors: tuple[str, ...] = ()  # The endpoints of the nodes that join the relays' batches, if any do.
     strained: bool = False  # By that or a large rebuild. A standby would fare no better, so it waits longer.
     rebuilding: bool = False
     trusted: bool = True  # The catalog is proven, and not known to be an old one.
@@ -77,8 +89,9 @@ class Heartbeat(Signed[Echo], frozen=True):
     stands_back: bool = False  # Work that can wait does so: see `control/rounds/standing_back.py`.
     repair_share: float = 0.0  # Of what a node holds, to be kept free: see `room_estimates.repair_share`.
     owed_share: float = 0.0  # The same, for `room_estimates.owed_share`.
+    hold: Hold = Hold.NONE
     owes_audit: bool = False  # Its term has yet to count the copies, or is making lost ones.
-    hurries_pass: bool = False  # A reader waits for bytes or services, so passes give way to nothing now.
+    table_waits: bool = False  # Its steps stand still: see `Tabler.stands_still`.
 
 
 class TeamEchoes(Struct, frozen=True):
@@ -145,14 +158,15 @@ class Relay(Call[list[bytes | None]], frozen=True):
     calls: tuple[tuple[str, str, bytes], ...]
 
 
-class Forward(Call[bytes], frozen=True):
-    """Put an encoded call in a batch for the coordinator, and return its status and reply."""
+class Forward(Call[list[bytes]], frozen=True):
+    """Put encoded calls in a batch for the coordinator, and return each one's status and reply."""
 
     kind: str
-    body: bytes
+    bodies: tuple[bytes, ...]
     relayed: bool = False  # It has been sent to a relay, and goes to no other node.
     slow_relay: str = ""  # The address of one that has had it for too long.
-    caller: str = ""  # As in `AskAll`.
+    callers: frozenset[str] = frozenset()  # As in `AskAll`.
+    collected: bool = False  # It is a relay's batch, which goes from here to the coordinator.
 
     @property
     def hasty(self) -> bool:
@@ -174,6 +188,7 @@ class Refusal(Struct, frozen=True):
     drain: int | None = None  # The asker is draining. To end that, it must ask again and name this.
     coordinator: str = ""  # Its last known address, which the asker's settings may lack, as during a grow.
     displaced: str = ""  # The node whose disk the asker's empty folder may not replace.
+    unmounted: bool = False  # The asker's folder lacks a known node's mount, or a disk of its own.
 
 
 class Join(Call[Refusal | None], frozen=True):
@@ -182,6 +197,12 @@ class Join(Call[Refusal | None], frozen=True):
     restarted: bool
     drain: int | None = None  # From a refusal, which shows that this call was made since the drain began.
     empty: bool = False  # As in `NodeReport`.
+
+
+class Sift(Call[list[LeafEntry]], frozen=True):
+    """Make leaves of one of a table's tiles, without some taps."""
+
+    task: Sifting
 
 
 class ReserveFrom(Call[str], frozen=True):
@@ -204,7 +225,7 @@ class Release(Call[None], frozen=True):
 class PassCarry(Call[None], frozen=True):
     upload: str
     index: int  # Of the piece that starts from it.
-    carry: bytes
+    halves: dict[Literal["decoder", "rest"], bytes]  # One or both: see `capture/ahead.py`.
 
     @property
     def hasty(self) -> bool:
@@ -253,6 +274,9 @@ class Admitted(Struct, frozen=True):
     restarted: Boots = frozenset()  # Holders that run under another boot. If any does, nothing was decided.
     proof: Proof | None = None  # Of `witness` and `written`, at an enrolled site.
     written: Witness = NO_COMMIT  # How far the journal reaches, which a restore must too.
+    # Only for `AdmitAppends`: the places of those that are recorded, and the `Ack.lives` of their days.
+    taken: tuple[int, ...] = ()
+    lives: dict[str, int] = {}
 
 
 class Admit(Call[Admitted], frozen=True):
@@ -261,6 +285,17 @@ class Admit(Call[Admitted], frozen=True):
     grant: bytes = b""  # The digest of the sender's token.
     began: int | None = None  # As in the upload's ticket.
     boots: Boots = frozenset()  # Under which each holder is known to have its shards.
+    standing: bool = False  # As in the ticket.
+
+
+class AdmitAppends(Call[Admitted], frozen=True):
+    """Record the plain ones among a bundle's appends, all in one step. The others need an `Admit` each."""
+
+    appends: tuple[Segment, ...]  # They have one tap, one owner and one `mirror`.
+    grant: bytes = b""  # These four are as in `Admit`.
+    began: int | None = None
+    boots: Boots = frozenset()
+    standing: bool = False
 
 
 class Foresee(Call[Verdict], frozen=True):
@@ -297,13 +332,6 @@ class Lead(Call[bytes], frozen=True):
         return self.is_short
 
 
-class Measure(Call[bytes], frozen=True):
-    """Drive a pass: a `measuring.Step` for its `Outcome`, both by `records.encode`."""
-
-    step: bytes
-    workers: tuple[Worker, ...]
-
-
 class FindStandIns(Call[list[Ref | None]], frozen=True):
     """Ask the coordinator for leaves with the same cells as these, which a round's task couldn't read."""
 
@@ -322,11 +350,10 @@ class ShowCopies(Call[None], frozen=True):
 
 
 class Add(Call[list[Result]], frozen=True):
-    """Several orders add the same new cells, over one run of keys."""
+    """Several orders add the same new cells, over one run of keys, or are partials of the same keys."""
 
     orders: tuple[Order, ...]
     urgent: bool = False  # Somebody may be waiting for their round.
-    is_backlog: bool = False  # Their round is so large that it must come before uploads, or fall behind.
     kind: Kind = Kind.PACKETS  # As in `Band`.
 
 
@@ -335,6 +362,12 @@ class AddOwn(Call[list[Result]], frozen=True):
 
     orders: tuple[Order, ...]
     kind: Kind = Kind.PACKETS
+
+
+class Thin(Call[Thinned], frozen=True):
+    """Write some of a table's tiles again, without their quiet minutes."""
+
+    task: Thinning
 
 
 class PushSlice(Call[None], frozen=True):
@@ -392,6 +425,7 @@ class PieceSource(Struct, frozen=True, array_like=True, gc=False):
     last: bool
     parent: Parent | None
     rule: int = COUNTING_RULE  # The one that the capture was taken under.
+    mirror: bool = False  # As in its census.
 
 
 @dataclass(frozen=True)  # msgspec tells two structs apart only by tags, which a stored `Piece` lacks.
@@ -417,7 +451,7 @@ class CountStored(Call[Counted], frozen=True):
 
     @property
     def gives_way(self) -> bool:
-        """No close waits for bytes and services."""
+        """No close waits for the table."""
         return Kind.PACKETS not in self.kinds
 
 
@@ -479,9 +513,10 @@ class Compact(Call[tuple[Segment, Boots]], frozen=True):
     """
 
     name: str
-    stripes: tuple[Stripe, ...]
+    appends: tuple[Stored, ...]
     parent: Parent | None
     bytes_per_s: float
+    mirror: bool = False  # As they were counted.
 
 
 class ImportCapture(Call[Segment | None], frozen=True):

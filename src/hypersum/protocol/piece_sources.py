@@ -25,5 +25,11 @@ def source_of(segment: Segment, index: int, *, with_earlier: bool = True) -> Pie
     stretches = tuple((p.offset - start, p.size, p.carry) for p in pieces)
     from_start = with_earlier or not index
     return PieceSource(
-        Stored(tuple(stripes)), stretches, from_start, last, segment.parent, segment.census.rule
+        Stored(tuple(stripes), segment.stored.excerpt),
+        stretches,
+        from_start,
+        last,
+        segment.parent,
+        segment.census.rule,
+        segment.mirror,
     )

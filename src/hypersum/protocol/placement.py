@@ -41,6 +41,11 @@ def index_of(slot: str) -> int:
     return int(slot.rpartition(".")[2])
 
 
+def without_catalogs(members: list[Member]) -> list[Member]:
+    """Leave out the nodes that keep only the catalog, unless no other has joined yet."""
+    return [member for member in members if member.role != "catalog"] or members
+
+
 class Layout:
     """The members and the groups, arranged for placing and finding copies."""
 
@@ -62,7 +67,7 @@ class Layout:
     @cached
     def _promised(self) -> list[Member]:
         # A node that merely fell silent still counts: only an operator may lower the promise.
-        return [member for member in self.members.values() if member.state != "draining"]
+        return without_catalogs([member for member in self.members.values() if member.state != "draining"])
 
     @cached
     def _holders(self) -> list[Member]:
@@ -83,6 +88,11 @@ class Layout:
     def machines(self) -> Counter[str]:
         """How many of the nodes that hold data each machine has."""
         return Counter(member.machine for member in self._holders)
+
+    @cached
+    def ring_machines(self) -> int:
+        """How many places the ring has to keep copies apart in: see `machine_of`."""
+        return len({self.machine_of(member.id) for member in self.ring})
 
     @cached
     def machine_limits(self) -> range:

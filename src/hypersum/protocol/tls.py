@@ -76,7 +76,7 @@ class Identity:
         for context in (self.server_context, self.peer_context):
             context.minimum_version = ssl.TLSVersion.TLSv1_2
             context.set_ciphers(CIPHERS)
-        durable.make_folder(data_dir)
+        durable.start_in(data_dir)
         if exists(config_dir / MACHINE_FILE) or not exists(self._ca_key_path):
             self._take_enrolled(config_dir / MACHINE_FILE)
             return

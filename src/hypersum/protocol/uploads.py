@@ -13,12 +13,16 @@ from hypersum.errors import HypersumError, from_status
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.plan.stored import CAPTURES, Stripe
 from hypersum.protocol.api import Call, Day, Name
+from hypersum.protocol.senders import Mark
 from hypersum.protocol.stripes import DATA_SHARDS
 
 MAX_SHARD_BYTES = 2**26
 MAX_LINE_BYTES = 8190  # Of the first line of a request, which has its path.
 COMPACTION = "(compaction)"  # Stands for the tap, when a node stores appends again as one.
-TINY_BYTES, BUNDLE_FILES = 2**16, 48  # The most of a file in a bundle, and the most files.
+# The most of a bundle: of a whole file in it, of an append, of its files together, and their number.
+# A tap that waits longer has larger appends. If those went alone, a busy coordinator would get busier still.
+TINY_BYTES, BUNDLED_APPEND_BYTES, BUNDLE_BYTES, BUNDLE_FILES = 2**16, 4 * 2**20, 12 * 2**20, 48
+SMALL_APPEND_BYTES = 2**20  # An append below this is sent as a bundle even if it is alone.
 MAX_ROUNDS = 243  # Of a trial.
 MAX_PLACED = 16  # Stripes in one call.
 # An upload that isn't heard of for this long is given up. Until then its blobs stay, and a drain waits.
@@ -73,6 +77,7 @@ class Lease(Struct, frozen=True):
     absent_zones: frozenset[str] = frozenset()
     # Instead of all that, from a busy control node: the addresses of other nodes to ask, by id.
     ask: dict[str, str] = {}
+    mirror: bool = False  # The tap's setting now. The ticket has the one with which the upload began.
 
 
 class OpenUpload(Call[Lease], frozen=True):
@@ -92,6 +97,7 @@ class OpenUpload(Call[Lease], frozen=True):
     day: Day | None = None  # Of the first packet. An upload holds up the sign-off of no earlier day.
     size: Annotated[int, Meta(ge=0)] = 0  # Of the file, if that is known.
     is_append: bool = False
+    sender: Mark = ""  # See `senders.py`.
 
 
 class DropUpload(Call[None], frozen=True):
@@ -124,6 +130,7 @@ class PutFile(PathHead, frozen=True):
     size: Annotated[int, Meta(ge=0, le=MAX_SHARD_BYTES)]
     parent: Parent | None
     separate: bool = False
+    sender: Mark = ""
 
 
 class PutTrial(PathHead, frozen=True):
@@ -160,8 +167,11 @@ class PutShard(PathHead, frozen=True):
         return Stripe(blob, (), (0,) * self.pieces, ()).shard(self.index)
 
 
-class AwaitReady(Call[bool], frozen=True):
-    """Reply once this node is ready for another shard. Without `wait`, say whether it is idle now."""
+Load = Literal["idle", "ready", "busy"]
+
+
+class AwaitReady(Call[Load], frozen=True):
+    """Reply once this node is ready for another shard. Without `wait`, say how it is now."""
 
     role = "tap"
     wait: bool
@@ -226,12 +236,20 @@ class EndUpload(Call[Ending], frozen=True):
     separate: bool = False  # Take it even if it is a copy or a merge of counted captures.
 
 
+class Bundled(Struct, frozen=True, array_like=True):
+    """A tiny file or a small append, in a bundle."""
+
+    name: Name
+    data: Annotated[bytes, Meta(max_length=BUNDLED_APPEND_BYTES)]
+    parent: Parent | None = None
+
+
 class SendBundle(Call[list[Ack | None]], frozen=True):
-    """Store, count and record tiny files under one lease, and end that. Send again those that get None."""
+    """Store, count and record small files under one lease, and end that. Send again those that get None."""
 
     role = "tap"
     ticket: bytes
     targets: Annotated[tuple[Target, ...], Meta(min_length=1, max_length=3)]
-    files: Annotated[
-        tuple[tuple[Name, Annotated[bytes, Meta(max_length=TINY_BYTES)]], ...], Meta(max_length=BUNDLE_FILES)
-    ]
+    files: Annotated[tuple[Bundled, ...], Meta(max_length=BUNDLE_FILES)]
+    standing: bool = False  # The lease has ended. Its ticket and its targets serve again, if they still fit.
+    separate: bool = False

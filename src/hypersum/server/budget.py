@@ -30,7 +30,7 @@ LARGE_CALL_BYTES = {
     "/v1/whole-blobs/{day}/{name}": PEER_CALL_BYTES,
     uploads.CountPiece.route(): CALL_BYTES + MAX_FRAMING_BYTES,
     uploads.EndUpload.route(): 64 * MIB,  # Three times what the largest file needs.
-    uploads.SendBundle.route(): 2 * uploads.BUNDLE_FILES * uploads.TINY_BYTES,
+    uploads.SendBundle.route(): uploads.BUNDLE_BYTES + MIB,
     api.AskForRoom.route(): 4 * MAX_FRAMING_BYTES,
     api.SetTap.route(): 4 * MIB,
     api.TakeTaps.route(): 4 * MIB,

@@ -40,7 +40,8 @@ from hypersum.server.routes import Routes
 log = logging.getLogger(__name__)
 
 # Each of these goes to the least busy child.
-JOBS = messages.Add, messages.CountStored, messages.FindIdentities, messages.SearchPiece
+JOBS: tuple[type, ...] = messages.Add, messages.CountStored, messages.FindIdentities, messages.SearchPiece
+JOBS += messages.Sift, messages.Thin
 # These stay in the child that has their connection.
 LOCAL = (
     messages.Read,

@@ -15,7 +15,7 @@ from hypersum.node.transport import (
     PROTOCOL_HEADER,
     as_error,
 )
-from hypersum.protocol import api
+from hypersum.protocol import api, asking
 from hypersum.protocol.messages import (
     PROTOCOL,
 )
@@ -36,6 +36,10 @@ _FORWARDED = {api.Reserve.route(), *(kind.route() for kind in coordinator.CALLS)
 # Readers need the roster to find tiles, and taps to tell a dead node from a busy one.
 # A stamp allows nothing, and only the call that it is for can say which role is lacking.
 _FOR_ANY_ROLE = api.GetRoster.route(), api.GetStamp.route()
+
+
+def _includes(own: api.Role, needed: api.Role, path: str) -> bool:
+    return own in (needed, "admin") or (own, needed) == ("read", "ask") or path in _FOR_ANY_ROLE
 
 
 class Guard:
@@ -94,12 +98,19 @@ class Guard:
         follower = self._node.follower
         if request.path == METRICS and follower.follows_lost_catalog:
             return UNCHECKED_TOKEN  # Its own may have gone with the catalog. It is told only of the halt.
-        request[access_log.TOKEN_NAME] = (token := follower.token(secret)).name
+        behind = asking.digest_behind(secret, self._node.config.secret)
+        request[access_log.TOKEN_NAME] = (token := follower.token(secret, behind)).name
+        if behind:  # A node asks for this token's question.
+            if role != "read" and request.path not in _FOR_ANY_ROLE:
+                raise Denied("a question's pass only reads")
+            if token.role == "ask" and access_log.reads_captures(request):
+                raise Denied(f"the token {token.name!r} has the role ask, and this question reads captures")
         # The token may have been revoked in what the catalog has lost. The coordinator refuses by itself.
         if not follower.is_trusting and request.path not in _FORWARDED:
             raise Unavailable("the catalog is halted, or waits for its nodes: see `hypersum health`")
-        if token.role not in (role, "admin") and request.path not in _FOR_ANY_ROLE:
-            raise Denied(f"the token {token.name!r} has the role {token.role}, and this needs {role}")
+        if not _includes("read" if behind and token.role == "ask" else token.role, role, request.path):
+            way = f": send questions to {asking.ROUTE}, or use `hypersum ask`" * (token.role == "ask")
+            raise Denied(f"the token {token.name!r} has the role {token.role}, and this needs {role}{way}")
         if role == "admin":
             if secret.startswith(LIMITED):
                 raise Denied(
@@ -126,14 +137,20 @@ class Guard:
                     chunks.append(await request.content.readany())
             except TimeoutError:
                 raise Unavailable(f"the request's body has stood still for {CALL_SILENCE_S:g} s") from None
-        self._authorise(request, request[_ROLE])  # A body may take longer than a revocation.
         access_log.note_job(request, body := b"".join(chunks))
+        self.check_again(request)  # A body may take longer than a revocation.
         return body
 
-    async def decode(self, request: web.Request, kind: type[api.R]) -> api.R:
+    def check_again(self, request: web.Request) -> None:
+        self._authorise(request, request[_ROLE])
+
+    async def call_body(self, request: web.Request) -> bytes:
         if request.query:
             raise HypersumError("a call takes its fields as JSON in the body, and none in the URL")
-        return decode_call(await self.body(request), kind, any_size=kind is api.Restore)
+        return await self.body(request)
+
+    async def decode(self, request: web.Request, kind: type[api.R]) -> api.R:
+        return decode_call(await self.call_body(request), kind, any_size=kind is api.Restore)
 
     def check_tap(self, request: web.Request, tap: str) -> None:
         if (token := request[TOKEN]).tap not in (None, tap):

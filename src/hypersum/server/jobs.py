@@ -7,23 +7,26 @@ from collections import Counter, defaultdict
 from collections.abc import Coroutine, Iterator, Sequence
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, AsyncExitStack, contextmanager, nullcontext, suppress
-from functools import partial
+from functools import cached_property, partial
 from math import inf
-from time import monotonic
+from time import monotonic, sleep
 from typing import Any, BinaryIO, TypeVar, get_args
 
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
-from hypersum.node.precedence import MAX_REST_S, POLL_S
+from hypersum.node.precedence import MAX_REST_S
 from hypersum.node.roots import working_teams
 from hypersum.node.storage import SLOW_READ_S
 from hypersum.node.transport import first_answer, outcome
 from hypersum.plan import records
+from hypersum.plan.archived import ARCHIVE, is_archived
 from hypersum.plan.manifest import Part
 from hypersum.plan.stored import Ref
 from hypersum.protocol.api import Member
 from hypersum.protocol.jobs import JOBS_PER_CORE, JobRunner, Queue, Runnable, is_notice, result_of
 from hypersum.protocol.messages import PieceSource, Read, ReadAll
 from hypersum.server import scratch
+from hypersum.server.answering import Answering
+from hypersum.server.archived import Archived
 from hypersum.server.node import Node
 from hypersum.server.turns import Turns
 from hypersum.server.waiting_room import WaitingRoom
@@ -32,7 +35,8 @@ from hypersum.store.blob_names import PARTIAL, SCRATCH
 T = TypeVar("T")
 
 TURN_S = 0.01  # How long a job works before it looks for an upload or a round again.
-CLOSE_S = 6.0  # The longest that jobs stand still for one publication, which may be a rebuild's.
+CLOSE_S = 6.0  # The longest that a lone question waits for one publication, which may be a rebuild's.
+LOOK_S = 0.1  # How often a job that stands back looks whether it may go on.
 SCRATCH_S = 3600  # What a reader hasn't deleted by then, it has abandoned.
 MAX_JOBS = 1024  # Each has a thread. All but a few wait for a core, or for their teams.
 NARROW_SCANS = 4  # At once.
@@ -49,17 +53,23 @@ class Jobs:
         self._threads = ThreadPoolExecutor(MAX_JOBS, "job")
         self._close_began_s = self._close_seen_s = -inf
 
-    async def after_close(self, *, from_its_signs: bool = False) -> None:
-        """Wait while somebody awaits a publication. A node with no task of its round still serves others'."""
-        follower = self.node.storage.follower
-        while (beat := follower.heartbeat) and (beat.closing or (from_its_signs and follower.stands_back)):
-            if (now_s := monotonic()) > self._close_seen_s + 2 * MAX_REST_S:
-                self._close_began_s = now_s
-            self._close_seen_s = now_s
-            if now_s > self._close_began_s + CLOSE_S:
-                return
-            await asyncio.sleep(POLL_S)
-        self._close_seen_s = -inf
+    @cached_property
+    def archived(self) -> Archived:
+        return Archived(self.node.follower)
+
+    @cached_property
+    def answering(self) -> Answering:
+        return Answering(self.node)
+
+    def is_closing(self) -> bool:
+        """Whether a publication has been awaited for a short time. A node with no task serves others'."""
+        if not ((beat := self.node.storage.follower.heartbeat) and beat.closing):
+            self._close_seen_s = -inf
+            return False
+        if (now_s := monotonic()) > self._close_seen_s + 2 * MAX_REST_S:
+            self._close_began_s = now_s
+        self._close_seen_s = now_s
+        return now_s < self._close_began_s + CLOSE_S
 
     async def run_for_reader(self, query: str, job: bytes, is_steady: bool = False) -> bytes:
         async with nullcontext() if is_notice(job) else self._room.place(query):
@@ -137,17 +147,18 @@ class _Site:
         return self._jobs.queues[queue].taken(self.query, self._require_reader)
 
     def stand_back(self) -> None:
-        self._wait(self._jobs.after_close(from_its_signs=self._is_steady))
+        """The coordinator's credit limits the wait: see `control/rounds/standing_back.py`."""
+        follower = self._storage.follower
+        while self._jobs.is_closing() or (follower.stands_back and (self._is_steady or self.is_crowded)):
+            self._require_reader()
+            sleep(LOOK_S)
 
     def pause(self) -> None:
-        async def take_turn() -> None:
-            await self.resting.aclose()
-            await self._jobs.after_close()
-            await self.resting.enter_async_context(self._storage.precedence.giving_way())
-
         self._require_reader()
         if monotonic() > self._turn_ends_s:
-            self._wait(take_turn())
+            self._wait(self.resting.aclose())
+            self.stand_back()
+            self._wait(self.resting.enter_async_context(self._storage.precedence.giving_way()))
             self._turn_ends_s = monotonic() + TURN_S
 
     @contextmanager
@@ -194,12 +205,25 @@ class _Site:
 
         follower, found = self._storage.follower, dict[Read, bytes]()
         self._require_reader()
-        for call in calls:
+        if archived := [call for call in calls if is_archived(call.ref)]:
+            found.update(zip(archived, self._from_archive(archived), strict=True))
+        for call in (call for call in calls if call not in found):
             with suppress(NotFound, Corrupt):
                 found[call] = self._storage.read_local(call)
-        if len(found) < len(calls):
+        if any(call not in found for call in calls):
             self._wait(fetch_rest())
         return [found[call] for call in calls]
+
+    def _from_archive(self, calls: Sequence[Read]) -> list[bytes]:
+        """It may take long, so it ends when the reader goes."""
+
+        async def read() -> list[bytes]:
+            return await self._jobs.archived.read_all(calls)
+
+        reading = asyncio.run_coroutine_threadsafe(read(), self._loop)
+        self._started.add(reading)
+        reading.add_done_callback(self._started.discard)
+        return reading.result()
 
     def _by_holder(self, calls: Sequence[Read]) -> dict[Member | None, list[Read]]:
         """Give each read to the holder that has the most of them, so that few nodes are called."""
@@ -237,6 +261,9 @@ class _Site:
         return list(map(checked, parts, self._fetch_all([Read(part.ref) for part in parts])))
 
     def node_of(self, holder: str) -> str:
+        if holder.startswith(ARCHIVE) and (number := holder.removeprefix(ARCHIVE)).isdigit():
+            team = next((list(team) for team in self.teams if self.me in team), [self.me])
+            return team[int(number) % len(team)]  # Each is as near to the archive.
         member = self._storage.follower.layout.member(holder)
         return member.id if member else holder
 

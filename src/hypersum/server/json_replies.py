@@ -2,12 +2,15 @@
 
 import asyncio
 from collections.abc import Awaitable
+from typing import TypeVar
 
 import msgspec
 from aiohttp import web
 
 from hypersum.errors import Unavailable
 from hypersum.protocol import api
+
+T = TypeVar("T")
 
 JSON = "application/json"
 
@@ -16,9 +19,14 @@ def json_reply(value: object) -> web.Response:
     return web.Response(body=msgspec.json.encode(value), content_type=JSON)
 
 
-async def in_time(answer: Awaitable[object], *, slow: bool = False) -> web.Response:
+async def in_time(answer: Awaitable[object]) -> web.Response:
+    return json_reply(await timely(answer))
+
+
+async def timely(answer: Awaitable[T], *, slow: bool = False) -> T:
+    """A `slow` answer may take longer than a call should."""
     try:
         async with asyncio.timeout(None if slow else api.CALL_S):
-            return json_reply(await answer)
+            return await answer
     except TimeoutError:
         raise Unavailable("the coordinator doesn't answer: another takes over within seconds") from None

@@ -149,10 +149,10 @@ class LinkedFollower(Follower):
     def _knows_all_tokens(self) -> bool:
         return not self._is_late() and super()._knows_all_tokens()
 
-    def token(self, secret: str) -> api.Token:
+    def token(self, secret: str, digest: bytes | None = None) -> api.Token:
         if self.epoch() <= self._revoked_at.value and self._is_late():
             raise Unavailable(f"node {self.me.id} has yet to hear which token was revoked: try again")
-        return super().token(secret)
+        return super().token(secret, digest)
 
     def _follow(self, heartbeat: messages.Heartbeat, view: View) -> None:
         before = self._grants

@@ -9,11 +9,16 @@ from hypersum.errors import Unavailable
 
 
 class _JsonLines(logging.Formatter):
+    def __init__(self, fields: dict[str, str]) -> None:
+        super().__init__()
+        self._fields = fields
+
     def format(self, record: logging.LogRecord) -> str:
         line = {
             "time": datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds"),
             "level": record.levelname.lower(),
             "message": record.getMessage(),
+            **self._fields,
             **getattr(record, "fields", {}),
         }
         if record.exc_info:
@@ -29,9 +34,10 @@ def _shorten_expected(record: logging.LogRecord) -> bool:
     return True
 
 
-def configure() -> None:
+def configure(**fields: str) -> None:
+    """Log to standard error, with these in every line."""
     handler = logging.StreamHandler()
-    handler.setFormatter(_JsonLines())
+    handler.setFormatter(_JsonLines(fields))
     # aiohttp reports a malformed request by quoting it, token and all.
     handler.addFilter(lambda record: record.name != "aiohttp.server")
     # uvloop reports with a traceback that a peer hung up while it had more to say.

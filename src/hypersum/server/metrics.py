@@ -14,6 +14,12 @@ from hypersum.server.node import Node
 # All that a node says while the catalog is lost, since it can't check a token then.
 HALTED = b"# TYPE hypersum_halted gauge\nhypersum_halted 1.0\n"
 
+_OF_WATCHERS = (
+    ("watcher_heard_seconds", "heard_s", "When a watcher last reported."),
+    ("watcher_unsent_bytes", "unsent_bytes", "What a watcher had yet to send then."),
+    ("watcher_token_expiry_seconds", "token_expires_s", "When a watcher's token expires, if it does."),
+)
+
 
 async def render(node: Node) -> bytes:
     """Return the node's page. The coordinator's has lines for each tap, so it takes its turn as a reader."""
@@ -86,6 +92,8 @@ def _page(node: Node, acknowledged_packets: int, status: api.ClusterStatus | Non
         gauge("inexact_days", "Days whose counts don't add up.", sum(day.alarm for day in status.days))
         gauge("moving_bytes", "Bytes yet to be copied between nodes.", status.upkeep.moving_bytes)
         gauge("wrong_clocks", "Nodes whose clock differs from most.", len(status.upkeep.wrong_clocks))
+        meaning = "The age of the oldest published day that the home archive lacks."
+        labelled("unarchived_seconds", meaning, "home", {status.home: status.unarchived_s})
         heard = Gauge(
             "hypersum_tap_heard_seconds", "When a listed tap last sent.", ["tap"], registry=registry
         )
@@ -94,9 +102,15 @@ def _page(node: Node, acknowledged_packets: int, status: api.ClusterStatus | Non
         )
         slow = {resource: [*status.slow.values()].count(resource) for resource in get_args(api.Resource)}
         labelled("slow_nodes", "Nodes that are far slower than their peers.", "resource", slow)
-        term = node.election.coordinator.term
+        term, taps = node.election.coordinator.term, node.election.coordinator.taps()
+        watchers = [(tap.name, one) for tap in taps for one in tap.watchers]
+        for name, field, meaning in _OF_WATCHERS:
+            family = Gauge(f"hypersum_{name}", meaning, ["tap", "host", "id", "release"], registry=registry)
+            for tap_name, one in watchers:
+                if (value := getattr(one, field)) is not None:
+                    family.labels(tap_name, one.host, one.id, one.release).set(value)
         # The worst of each kind comes last.
-        reasons = reversed(health.judge(status, list(term.state.taps.values()), term.now_s()))
+        reasons = reversed(health.judge(status, taps, term.now_s()))
         levels = dict.fromkeys(health.KINDS, 0) | {reason.kind: reason.level for reason in reasons}
         labelled("health", "As `health` finds it: 1 is a warning, and 2 is critical.", "kind", levels)
         unsigned = {close.day: len(close.unsigned_taps) for close in status.closes}
@@ -105,7 +119,7 @@ def _page(node: Node, acknowledged_packets: int, status: api.ClusterStatus | Non
         )
         seconds = {close.day: close.seconds for close in status.closes}
         labelled("close_seconds", "From when a day fell due until its first publication.", "day", seconds)
-        for tap in term.state.taps.values():
+        for tap in taps:
             if (lag_s := tap.lag_s(term.now_s())) is not None:
                 lag.labels(tap.name).set(lag_s)
             if tap.listed:

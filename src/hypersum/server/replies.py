@@ -138,9 +138,12 @@ class Replies:
                         await self._send(reply, response, payload.at, offset, size)
         return response
 
-    async def answer(self, request: web.Request, work: Awaitable[bytes]) -> web.StreamResponse:
+    async def answer(
+        self, request: web.Request, work: Awaitable[bytes], content_type: str = "application/octet-stream"
+    ) -> web.StreamResponse:
         """Send what a job returns, and padding now and then until it does."""
         task, response = asyncio.ensure_future(work), unpooled_if_large(request, web.StreamResponse())
+        response.content_type = content_type
         try:
             while not (await asyncio.wait([task], timeout=KEEPALIVE_S))[0]:
                 if IS_STUCK in request.app and request.app[IS_STUCK]():
@@ -152,7 +155,7 @@ class Replies:
         answer = task.result()
         del task
         if (size := len(answer)) <= WRITE_BYTES and not response.prepared:
-            return unpooled_if_large(request, web.Response(body=answer))
+            return unpooled_if_large(request, web.Response(body=answer, content_type=content_type))
         with ExitStack() as stack:
             reply = _Reply(request, answer_bytes=size)
             # What is left of a full disk is for publication.

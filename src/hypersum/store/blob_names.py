@@ -11,6 +11,7 @@ from hypersum.plan.stored import CAPTURES
 from hypersum.store.room import Purpose
 
 PARTIAL = "partial"  # Starts the part of a blob that has one copy, and lasts only for its round.
+TABLE_LEAVES = "table"  # Starts that of a piece's leaves of the table, which last until it has them.
 SECTION_EPOCHS = 4096  # Half an hour of an idle cluster's commits.
 JOURNAL = "journal"
 SCRATCH = "scratch"  # Readers' passing results. It is no part of `folders`, so nothing audits or moves it.

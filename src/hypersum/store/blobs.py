@@ -1,4 +1,4 @@
-"""One disk's immutable blobs, and the drafts that become them.
+"""One disk's immutable blobs. Each is first written as a draft: see `drafts.py`.
 
 Every method blocks, and may be called from any thread.
 """
@@ -7,11 +7,8 @@ import errno
 import os
 import threading
 from collections.abc import Collection, Iterable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
-from typing import BinaryIO
-
-import xxhash
 
 from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.matrix.tile import slice_tile
@@ -19,132 +16,22 @@ from hypersum.paths import exists, is_dir, is_file, listed, stat_of
 from hypersum.plan.stored import CAPTURES, Ref
 from hypersum.store import durable
 from hypersum.store.blob_names import FOLDER, NAME, PARTIAL, SCRATCH, folder_of, purpose_of, section_of
-from hypersum.store.calls import Calls, InUse
-from hypersum.store.direct import aligned, bypassing_cache
+from hypersum.store.calls import Calls
+from hypersum.store.direct import aligned
+from hypersum.store.drafts import DRAFT_SUFFIX, Draft
 from hypersum.store.payload import (
     MAGIC,
     PROCESS_ERRORS,
     TRAILER_BYTES,
     Payload,
     matches_trailer,
-    trailer,
     whole_of,
 )
 from hypersum.store.room import Claim, Claims, Purpose
 
-SYNC_BYTES = 2**24
-DRAFT_SUFFIX = ".hypersum-draft"  # The root may be a folder of the user's, with drafts of their own.
-
 
 class DiskGone(OSError):
     """The folder at a root's path is no longer the one that was opened there."""
-
-
-class Draft:
-    """A blob being written. It can be read meanwhile, and has no name until it is committed."""
-
-    def __init__(self, blobs: "Blobs", claim: Claim, cached_bytes: int) -> None:
-        self._blobs, self._claim, self._cached_bytes = blobs, claim, cached_bytes
-        self.path = blobs.root / "drafts" / (os.urandom(8).hex() + DRAFT_SUFFIX)
-        self._hash = xxhash.xxh3_128()
-        self.size = 0
-        self._opened: BinaryIO | None = None
-        self._committed = False
-        self._in_use = InUse(blobs.calls, self._release)
-
-    @property
-    def _file(self) -> BinaryIO:
-        """Made by the first write, since a busy file system would keep an event loop waiting."""
-        if self._opened is None:
-            try:
-                self._opened = self.path.open("x+b")
-            except FileNotFoundError:  # Somebody has removed the folder.
-                self._blobs.require_disk()
-                self.path.parent.mkdir(exist_ok=True)
-                self._opened = self.path.open("x+b")
-        return self._opened
-
-    @contextmanager
-    def _growing(self, size: int) -> Iterator[BinaryIO]:
-        with self._in_use:
-            self._claim.cover(self.size + size + TRAILER_BYTES)
-            yield self._file
-            self.size += size
-            self._claim.note_written(self.size)
-
-    def write(self, data: bytes | memoryview) -> None:
-        for at in range(0, len(data) or 1, SYNC_BYTES):  # Each part is a call of bounded size.
-            self._write(memoryview(data)[at : at + SYNC_BYTES])
-
-    def _write(self, data: memoryview) -> None:
-        with self._growing(len(data)) as file:
-            file.write(data)
-            file.flush()
-            self._hash.update(data)
-            # Start writing back early, so that the fsync after the last byte has little left to do.
-            if (self.size + len(data)) // SYNC_BYTES != self.size // SYNC_BYTES:
-                os.fdatasync(file.fileno())
-                # A capture is seldom read again, and filling recycled pages takes a third of the time.
-                if self.size > self._cached_bytes:
-                    os.posix_fadvise(file.fileno(), 0, self.size - self._cached_bytes, os.POSIX_FADV_DONTNEED)
-
-    def write_direct(self, blocks: memoryview) -> None:
-        """Write `aligned` memory past the page cache. No `write` may come before it."""
-        with self._growing(len(blocks)) as file:
-            with bypassing_cache(descriptor := file.fileno()):
-                done = 0
-                while done < len(blocks):
-                    done += os.pwrite(descriptor, blocks[done:], self.size + done)
-            self._hash.update(blocks)
-            file.seek(self.size + done)
-
-    def read(self, offset: int, size: int) -> bytes:
-        with self._in_use:
-            return os.pread(self._file.fileno(), max(0, min(size, self.size - offset)), offset)
-
-    @property
-    def checksum(self) -> bytes:
-        return self._hash.digest()
-
-    def open(self) -> Payload:
-        with self._in_use:
-            self._file.flush()
-            return Payload(self.path.open("rb", buffering=0), self._blobs.calls, trailer_bytes=0)
-
-    def commit(self, name: str, *, synced: bool = True, alone: bool = True) -> None:
-        path = self._blobs.path(name)
-        with self._growing(0) as file, self._blobs.writing_in(path.parent):
-            replaced_bytes = path.stat().st_size if exists(path) else 0  # A repair may race with a retry.
-            file.write(trailer(self.checksum))
-            file.flush()
-            durable.settle(file, self.path, path, alone=False) if synced else self.path.replace(path)
-            self._committed = True
-            self._blobs.added(name, self.size + TRAILER_BYTES - replaced_bytes)
-            if synced and alone:
-                self._blobs.sync_names(path.parent, () if replaced_bytes else [name])
-
-    def try_in(self, folder: Path) -> None:
-        """Do all that a commit does, under a name that is no blob's, and leave nothing."""
-        with self._growing(0) as file:
-            durable.settle(file, self.path, path := folder / f"probe{DRAFT_SUFFIX}")
-            path.unlink()
-
-    def sync(self) -> None:
-        with self._in_use:
-            os.fdatasync(self._file.fileno())
-
-    def close(self) -> None:
-        self._in_use.close()
-
-    def _release(self) -> None:
-        # Whatever makes these fail has failed a write, or will fail the next probe.
-        if self._opened:
-            if not self._committed:
-                with suppress(OSError):
-                    self.path.unlink()
-            with suppress(OSError):
-                self._opened.close()
-        self._claim.release()
 
 
 class Blobs:
@@ -175,8 +62,8 @@ class Blobs:
             with suppress(OSError):  # The survey notes a folder that can't be listed.
                 for path in *listed(folder, f"*{DRAFT_SUFFIX}"), *listed(folder, f"*-*.{PARTIAL}-*"):
                     path.unlink()
-        durable.make_folder(self.root / "drafts")
-        durable.make_folder(self.root / "blobs")
+        durable.start_in(self.root / "drafts")
+        durable.start_in(self.root / "blobs")
         self.survey(None)
 
     def keep_to_disk(self) -> None:
@@ -249,12 +136,15 @@ class Blobs:
             draft.commit(name, synced=synced)
 
     def put_all(self, blobs: Mapping[str, bytes], purpose: Purpose) -> None:
-        """Put them all durably, and sync each folder once."""
+        """Put them all durably. They are written out together, and each folder is synced once."""
         with self.calls:
             new = [name for name in blobs if not exists(self.path(name))]
-        for name, data in blobs.items():
-            with self.draft(purpose, len(data)) as draft:
-                draft.write(data)
+        with ExitStack() as stack:
+            drafts = {name: stack.enter_context(self.draft(purpose, len(blobs[name]))) for name in blobs}
+            for name, draft in drafts.items():
+                draft.write(blobs[name])
+                draft.finish()
+            for name, draft in drafts.items():
                 draft.commit(name, alone=False)
         for folder in set(map(folder_of, blobs)):
             self.sync_names(self.root / "blobs" / folder, new)
@@ -268,7 +158,8 @@ class Blobs:
             return self._open(self.path(name))
         except FileNotFoundError:
             raise NotFound(
-                f"{name} is not here: its version may have expired, so open the day again"
+                f"{name} is not here: open the day again, in case its version has been replaced. "
+                "If that doesn't help, `hypersum health` says what is lost"
             ) from None
 
     def open_draft(self, name: str) -> Payload:
@@ -447,7 +338,7 @@ class Blobs:
             return sorted(path.name for path in paths if holds_any(path))
 
     def inventory(self, folder: str) -> dict[str, int]:
-        """Return the size of each of a folder's blobs."""
+        """Return the size of each of a folder's blobs, in the order of their names."""
         sizes, stuck = {}, set[str]()
         with self.calls, suppress(FileNotFoundError), os.scandir(self.root / "blobs" / folder) as entries:
             for entry in entries:
@@ -464,7 +355,7 @@ class Blobs:
                             sizes[name] = size
         self.damaged += len(stuck.difference(self._stuck.get(folder, ())))
         self._stuck[folder] = stuck
-        return sizes
+        return dict(sorted(sizes.items()))
 
     def _readable_in(self, folder: str) -> dict[str, int]:
         """To an audit, a folder that can't be listed has no copies. A restore must not take it for empty."""

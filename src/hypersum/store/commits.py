@@ -6,6 +6,7 @@ anyone else until `flush` has returned. After `Deposed`, that memory must be thr
 
 import asyncio
 import os
+from bisect import bisect_left, insort
 from collections import deque
 from collections.abc import Mapping, Sequence
 from typing import Protocol
@@ -22,6 +23,7 @@ from hypersum.store.whole import Counts, WholeCatalog
 CATALOG_FORMAT = 7  # It only adds to 2 to 6, whose writers would drop the fields that they don't know.
 BEAT_S = 0.5  # An idle writer commits this often, to show that it is alive.
 PATIENCE_S = 6.0
+FULL_BYTES = MAX_COMMIT_BYTES // 8  # A commit takes no further change beyond this.
 MAX_JOINED_DELETES = 100  # Each upload ends with one, and those of a close should share a commit.
 
 
@@ -55,10 +57,9 @@ def decode_head(data: bytes) -> Head:
     return records.decode(data, Head)
 
 
-def _matches(puts: Mapping[str, bytes], deletes: Sequence[str]) -> bool:
-    """A commit may not put a key that it deletes."""
-    prefixes = tuple(deletes)
-    return bool(prefixes) and any(key.startswith(prefixes) for key in puts)
+def _has_prefix(keys: Sequence[str], prefix: str) -> bool:
+    """Whether one of some sorted keys has it. A commit may not put a key that it deletes."""
+    return (at := bisect_left(keys, prefix)) < len(keys) and keys[at].startswith(prefix)
 
 
 class Observer(Protocol):
@@ -73,9 +74,9 @@ class Commits:
     def __init__(self, catalog: Catalog, head: Head) -> None:
         self._store, self.head = catalog, head
         self.catalog = WholeCatalog(catalog, self._require_head)
-        self._staged: deque[tuple[Mapping[str, bytes], Sequence[str]]] = deque()
+        self._staged: deque[tuple[Mapping[str, bytes], Sequence[str], Mapping[str, Struct]]] = deque()
         self._waiters: deque[tuple[int, asyncio.Future[None]]] = deque()
-        self._staged_count = self._committed_count = self._jump = 0
+        self._staged_count = self._committed_count = self._staged_bytes = self._jump = 0
         self._wake = asyncio.Event()
         self._has_taken_over = self._deposed = False
         self.observer: Observer | None = None
@@ -118,10 +119,19 @@ class Commits:
         """Queue one all-or-nothing change."""
         self.stage_encoded({key: records.encode(value) for key, value in puts.items()}, deletes)
 
-    def stage_encoded(self, puts: Mapping[str, bytes], deletes: Sequence[str] = ()) -> None:
-        self._staged.append((puts, deletes))
+    def stage_encoded(
+        self, puts: Mapping[str, bytes], deletes: Sequence[str] = (), shared: Mapping[str, Struct] = {}
+    ) -> None:
+        """`shared` has more to put: immutable records that many changes write. A commit encodes the last."""
+        self._staged.append((puts, deletes, shared))
         self._staged_count += 1
+        self._staged_bytes += sum(map(len, puts.values()))
         self._wake.set()
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether over a full commit is staged. A heartbeat waits for all that was staged before it."""
+        return self._staged_bytes > FULL_BYTES
 
     def jump_past(self, commit: int) -> None:
         """Number the next commit after `commit`, which a lost catalog may have reached."""
@@ -154,27 +164,38 @@ class Commits:
                     waiter.set_exception(Deposed("the coordinator has changed"))
 
     def _take_batch(self) -> tuple[dict[str, bytes], Sequence[str], int]:
-        puts: dict[str, bytes] = {}
+        puts, keys = dict[str, bytes](), list[str]()  # The keys are sorted.
+        replaced = dict[str, Struct]()  # The shared records that `puts` has in an earlier state.
         deletes: tuple[str, ...] = ()
         count = size = 0
         while self._staged:
-            more, prefixes = self._staged[0]
+            encoded, prefixes, shared = self._staged[0]
+            more = {**encoded, **{key: b"" if key in puts else records.encode(shared[key]) for key in shared}}
             size += sum(map(len, more.values()))
             if count and (
-                size > MAX_COMMIT_BYTES // 8
+                size > FULL_BYTES
                 or len(puts) + len(more) >= MAX_COMMIT_KEYS // 2
                 or (prefixes and len(deletes) + len(prefixes) > MAX_JOINED_DELETES)
-                or _matches(more, deletes)
-                or _matches(puts, prefixes)
+                or (deletes and any(key.startswith(deletes) for key in more))
+                or any(_has_prefix(keys, prefix) for prefix in prefixes)
                 or (prefixes and not puts.keys().isdisjoint(more))  # A day's last state before its deletion.
             ):
-                return puts, deletes, count
+                break
             self._staged.popleft()
+            self._staged_bytes -= sum(map(len, encoded.values()))
+            for key in more:
+                if key not in puts:
+                    insort(keys, key)
+                elif key in shared:
+                    replaced[key] = shared[key]
+                else:
+                    replaced.pop(key, None)
             puts.update(more)
             deletes += tuple(prefixes)
             count += 1
-        self._wake.clear()
-        return puts, deletes, count
+        else:
+            self._wake.clear()
+        return puts | {key: records.encode(record) for key, record in replaced.items()}, deletes, count
 
     async def _commit(self, puts: dict[str, bytes], deletes: Sequence[str], count: int) -> None:
         head = replace(self.head, commit=max(self.head.commit, self._jump) + 1)

@@ -2,17 +2,24 @@
 
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
 from hypersum.paths import is_dir
 
 
+def _sync(descriptor: int, path: Path) -> None:
+    try:
+        os.fsync(descriptor)
+    except OSError as error:
+        raise OSError(error.errno, f"its disk fails a sync: {error.strerror}", str(path)) from None
+
+
 def sync_folder(folder: Path) -> None:
     descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
     try:
-        os.fsync(descriptor)
+        _sync(descriptor, folder)
     finally:
         os.close(descriptor)
 
@@ -26,13 +33,19 @@ def make_folder(folder: Path) -> None:
     sync_folder(folder.parent)
 
 
+def start_in(folder: Path) -> None:
+    """Make a folder for a node's start. If it is there, a failing disk is for the node's probe to report."""
+    with suppress(*[OSError] * is_dir(folder)):
+        make_folder(folder)
+
+
 def settle(file: BinaryIO, temporary: Path, path: Path, *, alone: bool = True) -> None:
     """Give a finished file its name. It is on disk when this returns, unless it isn't `alone`.
 
     Several files of one folder can share a `sync_folder`, which is then the caller's to do.
     """
     file.flush()
-    os.fsync(file.fileno())
+    _sync(file.fileno(), path)
     temporary.replace(path)
     if alone:
         sync_folder(path.parent)

@@ -17,6 +17,7 @@ from hypersum.store.blobs import Blobs
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import decode_head
 from hypersum.store.originals import open_original
+from hypersum.store.source import Source
 from hypersum.store.sqlite import read_file
 
 CATALOG_FILE = "catalog.sqlite"
@@ -34,7 +35,7 @@ def read_old_day(catalog: Path, name: str) -> tuple[format1.OldDay, list[format1
     return day, format1.old_receipts(day, None, read_file(catalog, layout.receipts_prefix(name)))
 
 
-class Folder:
+class Folder(Source):
     def __init__(self, path: Path) -> None:
         if not is_file(path / CATALOG_FILE) or not is_dir(path / "blobs"):
             raise NotFound(f"{path} is not a store: give a folder made by `hypersum build`, or a client.toml")
@@ -55,6 +56,7 @@ class Folder:
             return replace(
                 records.decode_manifest(data, found.manifest.ref),
                 measured=found.measured,
+                table=found.table,
                 writers={name: tap.writers for name, tap in taps.items() if tap.writers > 1},
             )
         old = records.decode(data, format1.OldManifest)
@@ -78,7 +80,11 @@ class Folder:
         if record.archived != self._day(day).archived:
             return self.receipts(day)
         lists = self.manifest(day, so_far=True).lists if record.archived else ()
-        return list(layout.each_receipt(record, [self.part(run.part) for run in lists], entries))
+        return list(
+            layout.each_receipt(
+                record, [records.list_from(map(self.part, run.parts)) for run in lists], entries
+            )
+        )
 
     def capture(self, receipt: Receipt) -> BinaryIO:
         return open_original(receipt.segment)

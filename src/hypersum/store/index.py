@@ -18,18 +18,22 @@ from hypersum.capture.census import TRUSTING_RULE
 from hypersum.errors import Corrupt, NotFound, Refused, Unavailable
 from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict, judge_by_day, require_parent
-from hypersum.plan.compaction import Compaction, compaction
+from hypersum.plan.appending import plain_receipts, recorded_before
+from hypersum.plan.compaction import Compaction, renewed
 from hypersum.plan.day import Day, Share, Snapshot
 from hypersum.plan.deleted_files import digests_with, lost_with
 from hypersum.plan.drops import receipts_of_statements
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part, ReceiptList
 from hypersum.plan.offers import stray_days
-from hypersum.plan.receipt import VOID, Receipt
+from hypersum.plan.receipt import VOID, Receipt, Segment
+from hypersum.plan.retraction import require_not_grown, require_unretracted
+from hypersum.plan.stored import Stored
 from hypersum.plan.tracks import notices
-from hypersum.store import layout
+from hypersum.store import equals, layout, retractions
 from hypersum.store.catalog import MAX_COMMIT_BYTES
-from hypersum.store.commits import Commits
+from hypersum.store.commits import FULL_BYTES, Commits
+from hypersum.store.kept import Capture, KeptCaptures, captures_of
 from hypersum.store.pacing import STINT_S, Stints, paced
 
 PartReader = Callable[[Part], Awaitable[bytes]]
@@ -39,12 +43,16 @@ DAYS_A_TURN = 4  # Of one file, each of which has all its pieces packed again.
 ARCHIVE_RECEIPTS = 2000  # Fewer stay in the catalog as well as in a snapshot, until their captures expire.
 
 
+async def read_list(read_part: PartReader, run: ReceiptList) -> bytes:
+    return records.list_from([await read_part(part) for part in run.parts])
+
+
 async def read_lists(day: Day, read_part: PartReader, needless: int = 0) -> list[bytes]:
     """Return the encoded lists of a day's archived receipts. The first `needless` may have been deleted."""
 
     async def read_run(run: ReceiptList, end: int) -> bytes:
         with suppress(*[NotFound] * (end <= needless)):
-            return await read_part(run.part)
+            return await read_list(read_part, run)
         return records.encode([run.count])
 
     async def read(snapshot: Snapshot) -> list[bytes]:
@@ -62,6 +70,8 @@ async def read_lists(day: Day, read_part: PartReader, needless: int = 0) -> list
 class DayIndex:
     def __init__(self, commits: Commits, days: dict[str, Day], read_part: PartReader) -> None:
         self.commits, self._read_part = commits, read_part
+        self.retractions = retractions.Retractions(commits)
+        self.equals = equals.Equals()
         self.days: dict[str, Day] = {}
         # Years of days are kept, so whatever is done often looks only at one of these two parts of them.
         self.open_days: dict[str, Day] = {}  # Those that may be owed a round.
@@ -74,15 +84,18 @@ class DayIndex:
         self.edits: dict[str, int] = defaultdict(int)  # Changes to each day's receipts in this term.
         self._ledgers: dict[str, Ledger] = {}
         # Compacted appends, by day and with the time. Readers of the snapshot before may still need them.
-        self._superseded: dict[str, list[tuple[float, list[Receipt]]]] = {}
+        self._superseded: dict[str, list[tuple[float, list[Capture]]]] = {}
+        self._kept: dict[str, KeptCaptures] = {}  # Of the loaded days that an audit has read.
         self._loading: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._deciding = asyncio.Lock()  # On an offer.
-        self._reshared = Counter[str]()  # The rounds of each day that have changed what its receipts add.
+        self.reshared = Counter[str]()  # The rounds of each day that have changed what its receipts add.
 
     @classmethod
     async def load(cls, commits: Commits, read_part: PartReader) -> "DayIndex":
         entries = await commits.catalog.read(layout.DAYS)
         index = cls(commits, layout.days(entries | await commits.catalog.read(layout.SHELVES)), read_part)
+        index.retractions.days = retractions.by_day(await commits.catalog.read(retractions.PREFIX))
+        index.equals = equals.Equals(await commits.catalog.read(equals.PREFIX))
         for name, bare in layout.days(entries).items():
             own = {snapshot.version for snapshot in bare.snapshots}
             index._shelved[name] = tuple(one for one in index.days[name].snapshots if one.version not in own)
@@ -95,7 +108,9 @@ class DayIndex:
         """Replace a day's record in memory only."""
         self.days[day.day] = day
         is_open = day.published < day.receipts or day.awaited or day.has_old_rule(TRUSTING_RULE)
-        has_surplus = day.expired < day.receipts or len(day.snapshots) > 1 or day.owes_measures
+        has_surplus = (
+            day.expired < day.receipts or len(day.snapshots) > 1 or day.owes_table or day.may_be_thinned
+        )
         is_unsettled = is_open or has_surplus or any(s.weak or isinf(s.committed_s) for s in day.snapshots)
         for some, belongs in (self.open_days, is_open), (self.unsettled_days, is_unsettled):
             if belongs:
@@ -106,24 +121,25 @@ class DayIndex:
     def _split(self, day: Day) -> tuple[Day, tuple[Snapshot, ...]]:
         return layout.split(day) if self.shelves_versions else (day, ())
 
-    def _stage(self, days: Sequence[Day], puts: dict[str, object], deletes: Sequence[str] = ()) -> None:
+    def _stage(self, days: Sequence[Day], puts: dict[str, bytes], deletes: Sequence[str] = ()) -> None:
         """Stage these with the days' records, and those of their shelves that have changed."""
+        shared = dict[str, Day]()
         for day in days:
-            puts[layout.day_key(day.day)], versions = self._split(day)
+            shared[layout.day_key(day.day)], versions = self._split(day)
             if versions != (before := self._shelved.get(day.day, ())):
                 new, old = (layout.shelves(day.day, some) for some in (versions, before))
-                puts |= {key: shelf for key, shelf in new.items() if shelf != old.get(key)}
+                puts |= {key: records.encode(shelf) for key, shelf in new.items() if shelf != old.get(key)}
                 deletes, self._shelved[day.day] = (
                     [*deletes, *(key for key in old if key not in new)],
                     versions,
                 )
-        self.commits.stage(puts, deletes)
+        self.commits.stage_encoded(puts, deletes, shared)
 
     def put(self, day: Day, stale_keys: Sequence[str] = ()) -> None:
         """Replace a day's record. Receipts leave the catalog with their captures, if not before."""
         name, before = day.day, self.day(day.day)
         if day.rebuild <= day.last_version:
-            day = replace(day, draft=None, step=0)
+            day = replace(day, draft=None, step=0, retracting=day.retracting and not day.publication)
         if day.expired > before.expired:
             day = replace(day, expired_at=self.commits.head.commit + 1)
         if (day := replace(day, archived=max(day.archived, day.expired))) != before:
@@ -145,6 +161,7 @@ class DayIndex:
 
     def evict(self, day: str) -> None:
         self._ledgers.pop(day, None)
+        self._kept.pop(day, None)
 
     async def ledger(self, name: str) -> Ledger:
         """Return a day's ledger. It keeps its numbers, until the day is deleted or the ledger is evicted."""
@@ -174,13 +191,17 @@ class DayIndex:
         if stamp() == before:
             self._ledgers[name] = ledger
 
-    async def kept(self, name: str) -> list[Receipt]:
-        """Return the receipts whose captures must stay on the nodes."""
+    async def kept(self, name: str) -> KeptCaptures:
+        """Return the captures that must stay on the nodes. Only one caller may ask at a time."""
         if self.day(name).expired == self.day(name).receipts:
-            return []
-        ledger = await self.ledger(name)
-        superseded = (receipt for _, run in self._superseded.get(name, ()) for receipt in run)
-        return [*(ledger.receipts[at] for at in ledger.real_from(self.day(name).expired)), *superseded]
+            self._kept.pop(name, None)
+            return KeptCaptures(Ledger(), 0)
+        ledger, expired = await self.ledger(name), self.day(name).expired
+        if not (kept := self._kept.get(name)) or kept.expired != expired:
+            compacted = (one for _, run in self._superseded.get(name, ()) for one in run)
+            kept = self._kept[name] = KeptCaptures(ledger, expired, compacted)
+        await kept.catch_up()
+        return kept
 
     @property
     def has_superseded(self) -> bool:
@@ -190,7 +211,9 @@ class DayIndex:
         """Let go of the appends that were compacted before a time."""
         for name, runs in self._superseded.items():
             while runs and runs[0][0] < before_s:
-                del runs[0]
+                _, run = runs.pop(0)
+                if kept := self._kept.get(name):
+                    kept.release(run)
                 self.edits[name] += 1
 
     def _passed_over(self, offer: Offer, names: Sequence[str]) -> set[str]:
@@ -203,7 +226,7 @@ class DayIndex:
 
         def of(day: Day, ledger: Ledger | None) -> object:
             published = day.published if ledger and ledger.olds else 0  # Only format 1 goes by that.
-            return not ledger, self.edits.get(day.day, 0), self._reshared[day.day], day.expired, published
+            return not ledger, self.edits.get(day.day, 0), self.reshared[day.day], day.expired, published
 
         return {name: of(self.day(name), self.loaded(name)) for name in names}
 
@@ -245,6 +268,8 @@ class DayIndex:
                 if not all(map(self.is_loaded, wanted())):
                     continue
                 check()
+                for name in () if offer.restored else (*names, *offer.chain_days):
+                    require_unretracted(offer.segment, self.day(name), self.retractions.of(name))
                 require_parent(offer, self._ledgers)
                 if away := self._passed_over(offer, names):
                     offer = replace(offer, all_days=tuple(names))
@@ -254,6 +279,9 @@ class DayIndex:
                 basis = self.basis(around)
                 decision = await judging.run(steps, still_holds, stint_s)
             stint_s *= 4  # A day that is compacted all the time mustn't put it off for ever.
+        for name, new in () if offer.restored else decision.receipts.items():
+            if question := require_not_grown(offer, name, new, self.retractions.of(name)):
+                return question
         if decision.receipts:
             told = dict(notices(offer.segment, self._ledgers))
             decision = replace(decision, receipts={**decision.receipts, **told})
@@ -261,36 +289,84 @@ class DayIndex:
             ledgers = {name: ledger for name, (day, ledger) in around.items() if not day.off_site}
             told = dict(receipts_of_statements(offer.segment, ledgers, decision.receipts))
             decision = replace(decision, receipts={**decision.receipts, **told})
-        puts = dict[str, object]()
-        written = [self._split(self.day(name))[0] for name in decision.receipts]
-        changed = decision.receipts, decision.relocations, written
-        if sum(len(records.encode(one)) for one in changed) > MAX_OFFER_BYTES:
+        epoch = self.commits.head.commit + 1
+        receipts = {
+            name: replace(new, epoch=max(new.epoch, epoch)) for name, new in decision.receipts.items()
+        }
+        puts = {
+            layout.receipt_key(name, self.day(name).receipts + 1): records.encode(receipt)
+            for name, receipt in receipts.items()
+        }
+        for name, (index, copy) in decision.relocations.items():
+            puts[layout.resent_key(name, index + 1)] = records.encode(copy)
+        size = sum(map(len, puts.values()))
+        if (
+            len(receipts) > 1 or size > FULL_BYTES
+        ):  # Otherwise its day's record, however many taps it has, fits.
+            size += sum(len(records.encode(self._split(self.day(name))[0])) for name in receipts)
+        if size > MAX_OFFER_BYTES:
             raise Refused(f"it is too large to record in {len(names)} days: split it, as with `editcap -i`")
         if dry_run:
             return decision.verdict
-        for name, judged in decision.receipts.items():
-            receipt = replace(judged, epoch=max(judged.epoch, self.commits.head.commit + 1))
+        for name, receipt in receipts.items():
             self._ledgers[name].append(receipt)
             day = self.day(name).received(receipt.packets, now_s or offer.segment.received_s)
             # What a restore offers again may have come before a withdrawal.
-            resumes = receipt.covered_hours and not offer.restored
+            resumes = day.withdrawals and receipt.covered_hours and not offer.restored
             self.remember(day.resumed_by(receipt.tap) if resumes else day)
-            puts[layout.receipt_key(name, day.receipts)] = receipt
             self.edits[name] += 1
         for name, (index, copy) in decision.relocations.items():
+            old = self._ledgers[name].receipts[index]
             self._ledgers[name].relocate(index, copy)
-            puts[layout.resent_key(name, index + 1)] = copy
+            if kept := self._kept.get(name):
+                kept.on_relocated(index, old)
             self.edits[name] += 1
+        for name in sorted(days.keys() - receipts.keys()) if decision.verdict.ack else ():
+            puts |= self.equals.note(name, around[name][1], offer.segment)
         self._stage(list(map(self.day, decision.receipts)), puts)
         return (
             replace(decision.verdict, lacking=(*sorted(away),)) if decision.verdict.ack else decision.verdict
         )
+
+    async def take_appends(
+        self, appends: Sequence[Segment], check: Callable[[], None], now_s: float
+    ) -> list[int]:
+        """Record a bundle's plain appends as one change, and return their places. The rest need `offer`.
+
+        `check` may refuse them all at the moment of decision. They lie in the day of the first.
+        """
+        names = {name for one in appends if one.parent for name, _ in one.parent.days if name in self.days}
+        if not (own := appends[0].days) or (name := own[0]) not in names:
+            return []
+        async with self._deciding:
+            if not all(map(self.is_loaded, names)):
+                return []
+            check()
+            retracted = [file for other in names for file in self.retractions.standing(other)]
+            day, ledgers = self.day(name), {other: self._ledgers[other] for other in names}
+            # A repeat comes just when the coordinator is slow, so it must cost less than the first try.
+            if not retracted and (before := recorded_before(appends, name, ledgers)):
+                return before
+            taken = plain_receipts(_sharing(appends), day, ledgers, retracted, self.commits.head.commit + 1)
+            numbered = enumerate(taken.values(), day.receipts + 1)
+            puts = {layout.receipt_key(name, number): records.encode(one) for number, one in numbered}
+            if not taken or sum(map(len, puts.values())) > FULL_BYTES:
+                return []
+            for receipt in taken.values():
+                ledgers[name].append(receipt)
+            day = day.received(sum(one.packets for one in taken.values()), now_s, len(taken))
+            self.remember(day := day.resumed_by(appends[0].tap))
+            self.edits[name] += 1
+            self._stage([day], puts)
+        return list(taken)
 
     def archives(self, name: str, snapshot: Snapshot, added: Sequence[Receipt]) -> bool:
         """Whether pointing at a snapshot takes its receipts out of the catalog."""
         if snapshot.left_out:
             return False
         day, receipts = self.day(name), self._ledgers[name].receipts
+        if day.retracting:
+            return True
         changed = _changed(receipts, snapshot, added)
         if snapshot.weak:  # If it is lost, the day goes on from its footing, with the shares that that has.
             below = day.footing.cutoff if day.footing else 0
@@ -308,7 +384,7 @@ class DayIndex:
     ) -> None:
         """Swap a day's pointer. `added` are the snapshot's last receipts, and the ledger must be loaded."""
         before, ledger = self.day(name), self._ledgers[name]
-        if any(one != compaction(ledger, before, one.indexes, one.receipt.segment) for one in compactions):
+        if any(one != renewed(ledger, before, one) for one in compactions):
             raise Unavailable(
                 "a capture has come that shares packets with appends which were being compacted"
             )
@@ -324,14 +400,23 @@ class DayIndex:
             for key, run in runs.items():  # One commit may be too small for them all.
                 self.commits.stage({key: run})
             day = replace(day, packets=day.packets + more, credits=credits, shares=(*day.shares, *runs))
-        self._reshared[name] += bool(changed)
+        self.reshared[name] += bool(changed)
         for index, receipt in changed.items():
             receipts[index] = receipt
         for one in compactions:
-            run = [receipts[index] for index in one.indexes]
+            run = captures_of(map(receipts.__getitem__, one.indexes), one.receipt.segment)
             self._superseded.setdefault(name, []).append((now_s or snapshot.committed_s, run))
             ledger.compact(one.indexes, one.receipt)
+            if kept := self._kept.get(name):
+                kept.on_compacted(one.indexes, run)
             self.edits[name] += 1
+        if before.retracting and not snapshot.left_out:  # The ledger is read again from its lists.
+            later = sum(receipt.packets for receipt in receipts[snapshot.cutoff :])
+            day = replace(day, packets=snapshot.packets + later, retracting=False)
+            day = replace(day, retractions=day.retractions + 1)
+            self.retractions.save()
+            self.edits[name] += 1
+            self.evict(name)
         self.put(day, [layout.resent_key(name, one.indexes[-1] + 1) for one in compactions])
 
     def delete(self, name: str, now_s: float = 0) -> None:
@@ -362,8 +447,23 @@ class DayIndex:
         self.edits[name] += 1
         self.evict(name)
         self._superseded.pop(name, None)
-        prefixes = [layout.receipts_prefix(name), layout.resent_prefix(name)]
+        prefixes = [layout.receipts_prefix(name), layout.resent_prefix(name), *self.equals.forget(name)]
         self._stage([day], {}, prefixes)
+
+
+def _sharing(appends: Sequence[Segment]) -> list[Segment]:
+    """Return them with one object for what they have in common, which saves a quarter of their memory."""
+    first, found = appends[0], []
+    for one in appends:
+        if (
+            one.stored
+            and first.stored
+            and (one.batch, one.stored.stripes) == (first.batch, first.stored.stripes)
+        ):
+            stored = Stored(first.stored.stripes, one.stored.excerpt)
+            one = replace(one, tap=first.tap, stored=stored, batch=first.batch)
+        found.append(one)
+    return found
 
 
 def _share(receipt: Receipt) -> Share:

@@ -10,6 +10,7 @@ The catalog notes which keys are committed but not yet here, and the next coordi
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Mapping, Sequence
+from math import inf
 
 import zstandard
 from msgspec import Struct
@@ -31,6 +32,8 @@ RETRY_S = 0.2
 PATIENCE_S = 4.0
 MAX_BATCHES = 500  # Since the last checkpoint. A restore reads them all.
 MIN_CHECKPOINT_BYTES = 2**22
+# Bytes alone call for one checkpoint in this time. Hundreds of live taps replace the catalog in seconds.
+CHECKPOINT_GAP_S = 60.0
 
 Save = Callable[[str, bytes], Awaitable[Ref]]  # Given a part's name, store a durable blob.
 
@@ -85,7 +88,7 @@ class Journal:
         self._unnoted: dict[str, bytes] = {}
         self._noted: _Pending | None = None
         self._wanted, self._progressed = asyncio.Event(), asyncio.Condition()
-        self._failure = ""
+        self._failure, self._is_too_long = "", asyncio.Event()
         self._breaks = self._mended = 0  # Calls of `mend`, and those that a checkpoint has followed.
 
     @classmethod
@@ -148,6 +151,11 @@ class Journal:
     def mend(self) -> None:
         """Write a checkpoint before any more is answered, since the earlier blobs can't be relied on."""
         self._breaks += 1
+
+    def condense(self) -> None:
+        """Have a checkpoint replace the batches soon, to give their room back. No answer waits for it."""
+        if any(key.endswith("batch") for key in self._blobs):
+            self._is_too_long.set()
 
     @property
     def _is_broken(self) -> bool:
@@ -212,10 +220,13 @@ class Journal:
         self._blobs[key], self._unnoted[key] = ref, records.encode(ref)
 
     async def _compact(self, save: Save) -> None:
+        now_s, rested_s = asyncio.get_running_loop().time, -inf
         while True:
-            await asyncio.sleep(LAZY_S)
+            await wait_at_most(self._is_too_long, LAZY_S)
             checkpoints = [ref.size for key, ref in self._blobs.items() if key.endswith("checkpoint")]
             batch_bytes = sum(ref.size for ref in self._blobs.values()) - sum(checkpoints)
-            long = len(self._blobs) > MAX_BATCHES or batch_bytes > max(MIN_CHECKPOINT_BYTES, sum(checkpoints))
-            if long or self._is_broken:
+            is_large = batch_bytes > max(MIN_CHECKPOINT_BYTES, sum(checkpoints)) and now_s() >= rested_s
+            if is_large or len(self._blobs) > MAX_BATCHES or self._is_broken or self._is_too_long.is_set():
+                self._is_too_long.clear()
                 await self._persistently(lambda: self._checkpoint(save))
+                rested_s = now_s() + CHECKPOINT_GAP_S

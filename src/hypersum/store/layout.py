@@ -21,13 +21,14 @@ RESENT = "resent/"  # The bytes of a re-send that stand in for a receipt's own, 
 SHELVES = "versions/"
 FOLDER_TAPS = "folder-tap/"
 SHELF_VERSIONS, RECORD_SNAPSHOTS = 32, 3
-SHARES_A_KEY = 500
+SHARES_A_KEY = 250
 
 
 class FolderTap(Struct, frozen=True, omit_defaults=True):
     """What a `build` folder has been told of a tap. A cluster has `api.Tap` for that."""
 
     writers: int = 1
+    mirror: bool = False
 
 
 def folder_taps(entries: Mapping[str, bytes]) -> dict[str, FolderTap]:

@@ -29,10 +29,19 @@ class _Start(io.RawIOBase):
     """The first so many bytes of a file."""
 
     def __init__(self, file: BinaryIO, size: int, owns: bool) -> None:
-        self._file, self._left, self._owns = file, size, owns
+        self._file, self._size, self._left, self._owns = file, size, size, owns
 
     def readable(self) -> bool:
         return True
+
+    def seekable(self) -> bool:
+        """Only a stream that the library could read again gets our own, quicker decoder."""
+        return self._file.seekable()
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        at = offset + (0, self._size - self._left, self._size)[whence]
+        self._left = self._size - os.lseek(self._file.fileno(), min(at, self._size), os.SEEK_SET)
+        return self._size - self._left
 
     def fileno(self) -> int:
         return self._file.fileno()
@@ -150,7 +159,7 @@ def count_again(
     job: Recount, on_leaf: Callable[[Leaf], None] = lambda _: None, sample_stride: int = NO_SAMPLES
 ) -> Piece:
     """Return the piece without leaves. Raises NotFound if its file is gone or has changed."""
-    carry = beginning(job.segment.census.rule)
+    carry = beginning(job.segment.census.rule, job.segment.mirror)
     with _reading(job.segment) as file:
         census = count_piece(
             file,
@@ -164,6 +173,4 @@ def count_again(
         )
     if census.identity != job.segment.identity and not job.segment.old:
         raise _changed(job.segment)
-    return replace(
-        job.segment.pieces[0], census=census, leaves=(), measures=(), skip=job.skip, holes=job.holes
-    )
+    return replace(job.segment.pieces[0], census=census, skip=job.skip, holes=job.holes).with_leaves(())

@@ -9,7 +9,9 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from hypersum.errors import DiskFull
-from hypersum.store.blobs import Blobs, Draft
+from hypersum.store.blobs import Blobs
+from hypersum.store.drafts import Draft
+from hypersum.store.memory_files import memory_file
 from hypersum.store.room import Claim, Claims, Purpose
 
 SHARD_BYTES = 2**25  # The largest that `hypersum send` makes.
@@ -19,7 +21,7 @@ MEMORY_BYTES = 6 * SHARD_BYTES  # For each process. To decode a shard takes five
 class _InMemory(Draft):
     def __init__(self, blobs: Blobs, claim: Claim, size: int) -> None:
         super().__init__(blobs, claim, size)
-        self._opened = os.fdopen(os.memfd_create("draft"), "r+b")
+        self._opened = os.fdopen(memory_file("draft"), "r+b")
         self.path = Path(f"/proc/self/fd/{self._opened.fileno()}")
 
 

@@ -14,9 +14,10 @@ from msgspec.structs import replace
 
 from hypersum.tap.disk.facts import day_at
 from hypersum.tap.disk.writers import Past
-from hypersum.tap.file import SETTLED, UNSENT, File, Key, Refusal, State, key_of
+from hypersum.tap.file import SETTLED, UNSENT, File, Key, Mark, Refusal, State, key_of
 
 KEPT_REMOVED = 10_000
+KEPT_MARKS = 1000  # The latest. A file needs its mark only until it is closed and compressed.
 # The book's tables, beside its files.
 FILES, DAYS, LIVES, MARKS, DISKS, NOTES = "files", "days", "lives", "marks", "disks", "notes"
 REOPENED = "reopened"  # The note of the day on which a closed file was last seen to grow.
@@ -46,6 +47,12 @@ class Book:
             self._set(table, key, value)
             self.changes.add((table, key))
             self.is_urgent |= is_urgent
+
+    def put_mark(self, start: bytes, mark: Mark | None) -> None:
+        """Note what has been appended of the file with these first packets. None forgets it."""
+        self.put(MARKS, start, mark)
+        if len(self.tables[MARKS]) > KEPT_MARKS:
+            self.put(MARKS, next(iter(self.tables[MARKS])), None)
 
     def load(self, table: str, key: Any, value: Any) -> None:
         """Take a stored row, unless this process knows better."""

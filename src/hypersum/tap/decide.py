@@ -4,10 +4,10 @@
 
 - A day is signed off only while no record that is owed, and nothing half copied, may have packets of it.
 - A file is removed only if it is acknowledged and closed, its writer has begun another, and no other
-  cluster's watcher waits for it.
+  cluster's watcher waits for it. If any of them asks, it also waits for an archive, while there is room.
 """
 
-from collections.abc import Container, Iterator, Mapping, Sequence
+from collections.abc import Collection, Container, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -32,6 +32,7 @@ class Policy:
     remove_sent: bool = False
     # Set for `send` without `--watch`, which takes the user's word that files are finished and days are over.
     done: Sequence[str] | None = None
+    until_archived: bool = False
 
 
 @dataclass
@@ -45,6 +46,7 @@ class Facts:
     )  # The last day on which files came to each.
     wanted: Container[Path] = ()  # The files that another cluster's watcher has yet to send.
     room: Mapping[Path, tuple[int, int]] = field(default_factory=dict)  # By folder, its disk and free bytes.
+    unarchived: Collection[Path] = ()  # The files that wait for an archive, of this cluster or another.
     is_another_blind: bool = False  # One of the tap's other watchers is: see `state.py`.
     reached: str = ""  # The latest day in which an acknowledged file has ended.
     active_s: float = 0  # When a closed file last came, or the watcher began.
@@ -70,6 +72,7 @@ class Remove:
 
     file: File
     is_confirmed: bool
+    is_early: bool = False  # It waits for an archive, but has to give way.
 
 
 @dataclass(frozen=True)
@@ -143,6 +146,9 @@ def _removals(book: Book, facts: Facts, policy: Policy, now_s: float) -> Iterato
         and not (file.is_open or file.path in facts.wanted)
         and now_s >= max(file.retry_s, file.seen_s + SETTLE_S if is_watching else 0)
     ]
+    if facts.unarchived:
+        waiting = keeping.for_archive([file for file in due if file.path in facts.unarchived], facts.room)
+        due = [file for file in due if file.path not in waiting]
     kept: set[Path | None] = set()
     if due and is_watching:
         files = [file for file in book.here.values() if file.state is not State.COPY]
@@ -151,7 +157,8 @@ def _removals(book: Book, facts: Facts, policy: Policy, now_s: float) -> Iterato
         if book.tables[NOTES].get(REOPENED, "") >= day_at(now_s - keeping.REMEMBERED_S):
             kept |= keeping.before_pauses(files, facts.room, now_s)
     for file in (file for file in due if file.path not in kept):
-        yield Remove(file, not is_watching or 0 <= now_s - file.confirmed_s <= CONFIRMED_S)
+        is_confirmed = not is_watching or 0 <= now_s - file.confirmed_s <= CONFIRMED_S
+        yield Remove(file, is_confirmed, file.path in facts.unarchived)
 
 
 def holds(file: File, day: str, now_s: float, *, is_compressing: bool = False) -> bool:

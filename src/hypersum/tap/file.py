@@ -63,6 +63,7 @@ class Appended(NamedTuple):
     latest_s: int  # The time of the last acknowledged packet.
     read_s: float  # All that the file held at the first such time of a day is acknowledged.
     cut_short: bool  # Its writer had stopped inside a record.
+    size: int = 0  # Of what is acknowledged.
 
 
 class Mark(Struct, frozen=True):
@@ -106,6 +107,7 @@ class File(Struct, frozen=True, omit_defaults=True):
     span: tuple[int, int] | None = None  # Its first microsecond and last second, without stray times.
     settled_turn: int = 0
     confirmed_s: float = 0  # When the cluster last told this process that it holds all of it.
+    is_archived: bool = False  # Only for other clusters' watchers: an archive of this cluster has its days.
     last_day: str = ""  # The last that a lost file may have packets of.
     is_left: bool = False  # It is lost only in that no watcher has its folder.
     is_unfinished: bool = False  # It is lost only in that it was half copied or unreadable when last seen.

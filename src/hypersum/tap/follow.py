@@ -1,22 +1,20 @@
 """Sends a tap's open files as they grow, and knows them again once they are closed, renamed or compressed.
 
 A file is known by the identity of its first packets, never by its name. Whatever can't be shown to be just
-what was appended is left to be sent whole, which counts nothing twice. Marks only save work: a file is
-acknowledged once the cluster has said that it still holds the appends, since their day may have been deleted.
+what was appended is left to be sent whole, which counts nothing twice. `confirming.py` checks that.
 """
 
 import os
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from math import inf
 from pathlib import Path
-from typing import TYPE_CHECKING, Protocol, TypeVar
+from typing import TYPE_CHECKING
 
-import zstandard
 from msgspec.structs import replace
-from xxhash import xxh3_64_intdigest, xxh3_128
+from xxhash import xxh3_64_intdigest
 
 from hypersum.capture import names
 from hypersum.capture.census import SHARED_START
@@ -27,14 +25,17 @@ from hypersum.errors import (
     CopiedAppend,
     Corrupt,
     Denied,
+    DiskFull,
     HypersumError,
     PartlyCounted,
     Refused,
     Unavailable,
 )
 from hypersum.periods import DAY_S
-from hypersum.plan.receipt import Parent
+from hypersum.plan.receipt import Ack
+from hypersum.protocol.uploads import BUNDLE_BYTES, BUNDLE_FILES, BUNDLED_APPEND_BYTES, Bundled
 from hypersum.tap.book import MARKS, Book
+from hypersum.tap.confirming import Confirming, Waiter
 from hypersum.tap.day_end import MovingOn
 from hypersum.tap.days import note_days
 from hypersum.tap.disk.facts import IDLE_S, LATE_S, RETRY_S, SETTLE_S, Stamp, Unfinished, day_at
@@ -46,17 +47,8 @@ from hypersum.tap.workers import each
 
 if TYPE_CHECKING:  # It brings the decoders, which an idle watcher has no use for.
     from hypersum.tap.appends import Append, Chain
-
-T = TypeVar("T")
+_Failure = HypersumError | OSError | None
 APPEND_S = 3.0  # With a round every four seconds, this puts a packet in a snapshot within ten.
-CHECK_BYTES = 2**27  # In one step, so that checking an hour's file holds up no append.
-KEPT_MARKS = 1000  # The latest. A file needs its mark only until it is closed and compressed.
-NO_RECORDS = zstandard.compress(b"")  # As an append, it asks whether the cluster holds its parent.
-
-
-class Waiter(Protocol):
-    def __call__(self, work: Callable[[], T]) -> T:
-        """Do what may wait for the cluster, perhaps on another thread."""
 
 
 @dataclass(eq=False)
@@ -80,15 +72,9 @@ class _Track:
     new_days: tuple[str, ...] = ()  # Of the latest append, until they are noted.
     appended: tuple[int, Appended] | None = None  # After the time of its first packet.
 
-
-@dataclass
-class _Check:
-    """Whether a closed file's content is what was appended."""
-
-    file: File
-    mark: Mark
-    digests: Iterator[bytes]
-    digest: bytes = b""
+    def on_ack(self, append: "Append", ack: Ack) -> None:
+        self.chain.advance(append, ack)
+        self.unanswered, self.new_days = None, ack.days
 
 
 class Following:
@@ -106,7 +92,7 @@ class Following:
         self._clock, self._wait_for = clock, wait_for
         self._tracks: list[_Track] = []
         self._spares: list[_Track] = []  # Of closed files that go whole, in case they leave before that.
-        self._checks: dict[Path, _Check] = {}
+        self.confirming = Confirming(sender, book_of, wait_for)
         self._awaited: set[Path] = set()  # Copies of files whose last appends are still to be sent.
         self._declined: dict[Path, Stamp] = {}  # Closed files that are to be sent whole.
         self._retry_s: dict[Path, float] = {}  # Open files that can't be followed.
@@ -116,6 +102,12 @@ class Following:
     def due_s(self) -> float:
         """When the next append is to be sent."""
         return min((track.due_s for track in self._tracks), default=inf)
+
+    def has_lost_a_writer(self, most: int) -> bool:
+        """Whether one of the latest files has been closed since the last step. No folder shows that."""
+        with suppress(OSError):  # The next step meets that too.
+            return any(not one.closed and one.chain.has_writer() is False for one in self._tracks[-most:])
+        return False
 
     def close(self) -> None:
         for track in (*self._tracks, *self._spares):
@@ -142,15 +134,10 @@ class Following:
     def _mark_of(self, file: File) -> Mark | None:
         return self._book_of(self._sender.tap_of(file.path)).tables[MARKS].get(file.sight.start)
 
-    def _put_mark(self, tap: str, start: bytes, mark: Mark | None) -> None:
-        (book := self._book_of(tap)).put(MARKS, start, mark)
-        if len(book.tables[MARKS]) > KEPT_MARKS:
-            book.put(MARKS, next(iter(book.tables[MARKS])), None)
-
     def _paths(self) -> set[Path]:
         """Return the files that needn't be sent whole, as far as is known."""
         return {
-            *self._checks,
+            *self.confirming.paths,
             *self._awaited,
             *(track.path for track in self._tracks if not track.is_nameless),
         }
@@ -182,7 +169,7 @@ class Following:
     def _step(self, wanted: Iterable[File], unsent: Mapping[Path, File]) -> Iterator[tuple[File, Mark]]:
         self.is_busy = False
         closed_files = {path: file.stamp for path, file in unsent.items() if not file.is_open}
-        self._checks = {p: c for p, c in self._checks.items() if closed_files.get(p) == c.file.stamp}
+        self.confirming.keep_only(closed_files)
         self._declined = {p: stamp for p, stamp in self._declined.items() if closed_files.get(p) == stamp}
         self._retry_s = {p: at_s for p, at_s in self._retry_s.items() if p in unsent and at_s > self._clock()}
         for track in list(self._tracks):
@@ -205,7 +192,12 @@ class Following:
         for file in (file for file in wanted if file.path not in paths and file.path not in self._declined):
             with suppress(OSError):  # Sending it whole will report the cause.
                 self._meet_open(file) if file.is_open else self._meet_closed(file)
-        yield from self._check()
+        self.is_busy |= bool(self.confirming.paths)
+        for file, mark in self.confirming.step():
+            if mark:
+                yield file, mark
+            else:
+                self._declined[file.path] = file.stamp
 
     def _is_still_open(self, track: _Track, unsent: Mapping[Path, File]) -> bool:
         inode, file, is_open = track.chain.inode, unsent.get(track.path), False
@@ -238,7 +230,7 @@ class Following:
         if mark and mark.parent.start in begun:
             self._awaited.add(file.path)
         elif mark and mark.content:
-            self._checks[file.path] = _Check(file, mark, _digests(file.path))
+            self.confirming.begin(file, mark)
         else:
             self._declined[file.path] = file.stamp
             if mark:
@@ -255,14 +247,13 @@ class Following:
                 track.chain.resume(mark)
             except Corrupt as error:
                 self._sender.on_note(f"{file.path}: sending it afresh: {error}")
-                self._put_mark(tap, mark.parent.start, None)
+                self._book_of(tap).put_mark(mark.parent.start, None)
 
     def _send(self, due: list[_Track]) -> None:
         if not due:
             return
         now_s, outage = self._clock(), None
-        appended = each(lambda track: (track, self._append(track)), due, self._sender.jobs)
-        for track, failure in self._wait_for(lambda: list(appended)):
+        for track, failure in self._wait_for(partial(self._append_all, due)).items():
             if isinstance(failure, Unfit):
                 self._sender.on_note(f"{track.path}: {failure}; will keep trying")
                 track.due_s = self._clock() + RETRY_S
@@ -275,22 +266,50 @@ class Following:
         if outage:
             raise outage
 
-    def _append(self, track: _Track) -> HypersumError | OSError | None:
+    def _append_all(self, due: list[_Track]) -> dict[_Track, _Failure]:
+        """A large append leaves as soon as it is cut. Small ones go together, and alone if that fails."""
+
+        def in_parallel(work: Callable[[_Track], None], tracks: Sequence[_Track]) -> dict[_Track, _Failure]:
+            return dict(each(lambda track: (track, _failure_of(partial(work, track))), tracks, jobs))
+
+        def send_together(bundle: list[_Track]) -> dict[_Track, _Failure]:
+            failure = _failure_of(partial(self._send_together, bundle))
+            return {track: failure for track in bundle if track.unanswered}
+
+        def unsent() -> list[_Track]:
+            return [track for track in due if track.unanswered and not failures[track]]
+
+        jobs = self._sender.jobs
+        failures = in_parallel(self._cut, due)
+        for some in each(send_together, [one for one in _bundles(unsent()) if len(one) > 1], jobs):
+            failures |= some
+        return failures | in_parallel(self._send_alone, unsent())
+
+    def _cut(self, track: _Track) -> None:
         chain, cores = track.chain, len(os.sched_getaffinity(0)) / len(self._tracks)
-        try:
-            track.is_stale = bool(track.unanswered)
-            append = track.unanswered or chain.cut(closed=track.closed, cores=cores)
-            if append and (track.is_stale or self._is_worth_sending(track, append)):
-                track.unanswered, version = append, append.records.position.identity
-                chain.cut_ahead(append, cores=cores)
-                ack = self._sender.upload_body(
-                    track.path, track.tap, append.body, version, parent=append.parent
-                )
-                chain.advance(append, ack)
-                track.unanswered, track.new_days = None, ack.days
-        except (HypersumError, OSError) as error:
-            return error
-        return None
+        track.is_stale = bool(track.unanswered)
+        append = track.unanswered or chain.cut(closed=track.closed, cores=cores)
+        if append and (track.is_stale or self._is_worth_sending(track, append)):
+            track.unanswered = append
+            chain.cut_ahead(append, cores=cores)
+            if len(append.body) >= BUNDLED_APPEND_BYTES:
+                self._send_alone(track)
+
+    def _send_alone(self, track: _Track) -> None:
+        if append := track.unanswered:
+            version = append.records.position.identity
+            ack = self._sender.upload_body(track.path, track.tap, append.body, version, parent=append.parent)
+            track.on_ack(append, ack)
+
+    def _send_together(self, tracks: Sequence[_Track]) -> None:
+        sender, sent = self._sender, [(track, track.unanswered) for track in tracks if track.unanswered]
+        appends = [Bundled(names.name_of(track.path), one.body, one.parent) for track, one in sent]
+        sender.before_ending()
+        with sender.as_tap(tap := tracks[0].tap) as cluster, suppress(DiskFull):  # Alone, each asks for room.
+            acks = cluster.upload_appends(tap, appends, sender.timeout_s, separate=sender.separate)
+            for (track, append), ack in zip(sent, acks, strict=True):
+                if ack:
+                    track.on_ack(append, ack)
 
     def _is_worth_sending(self, track: _Track, append: "Append") -> bool:
         """A file that is too short to be continued costs a receipt each time, so those times grow apart."""
@@ -325,7 +344,7 @@ class Following:
             )
         track.new_days = ()
         if mark:
-            self._put_mark(track.tap, mark.parent.start, mark)
+            self._book_of(track.tap).put_mark(mark.parent.start, mark)
         if track.is_stale or track.closed or (read and read.is_behind):
             self.is_busy = True
         else:
@@ -333,7 +352,8 @@ class Following:
             track.due_s = min(_next_turn_s(track.tap, read_s), read_s + DAY_S - (read_s - LATE_S) % DAY_S)
         track.appended = None
         if read and chain.days and not track.closed:
-            appended = Appended(min(chain.days), chain.latest_s, track.read_s, read.cut_short)
+            size = chain.mark.offset if chain.mark else read.size
+            appended = Appended(min(chain.days), chain.latest_s, track.read_s, read.cut_short, size)
             track.appended = read.file.sight.first_us, appended
         if read and read.content:
             self._drop(track)
@@ -356,7 +376,7 @@ class Following:
             cause = "it has been cut or overwritten" if isinstance(error, Overwritten) else error
             self._sender.on_note(f"{track.path}: following it afresh: {cause}")
             if mark := track.chain.mark:
-                self._put_mark(track.tap, mark.parent.start, None)
+                self._book_of(track.tap).put_mark(mark.parent.start, None)
             # A chain that gets no further than the last one may never do so. Closing the file ends the wait.
             reached = mark.parent.packets if mark else 0
             is_stuck = isinstance(error, ChainEnded) and reached <= track.ended_at
@@ -374,37 +394,28 @@ class Following:
         self._drop(track)
         self._retry_s[track.path] = inf if is_stored else self._clock() + RETRY_S
         if track.closed and (mark := track.chain.mark):
-            self._put_mark(track.tap, mark.parent.start, None)
+            self._book_of(track.tap).put_mark(mark.parent.start, None)
 
-    def _check(self) -> Iterator[tuple[File, Mark]]:
-        for path, check in list(self._checks.items()):
-            try:
-                check.digest = check.digest or next(check.digests)
-            except (HypersumError, OSError):
-                check.digest = b"unreadable"
-            self.is_busy = True
-            if not check.digest:
-                break
-            is_held = check.digest == check.mark.content and self.is_held(path, check.mark.parent)
-            del self._checks[path]
-            if is_held:
-                yield check.file, check.mark
-            else:
-                self._declined[path] = check.file.stamp
 
-    def is_held(self, path: Path, parent: Parent) -> bool:
-        """The cluster takes an append only if each of the file's days holds all the packets before it."""
-        sender, tap = self._sender, self._sender.tap_of(path)
-        try:
-            with sender.as_tap(tap) as cluster:
-                ask = partial(cluster.upload, tap, names.name_of(path), NO_RECORDS, parent=parent)
-                ack = self._wait_for(partial(ask, timeout_s=sender.timeout_s))
-        except (Unavailable, Untrusted, Denied):
-            raise
-        except HypersumError:
-            self._put_mark(tap, parent.start, None)
-            return False
-        return ack.receipt == parent.identity.hex()
+def _failure_of(work: Callable[[], None]) -> _Failure:
+    try:
+        work()
+    except (HypersumError, OSError) as error:
+        return error
+    return None
+
+
+def _bundles(tracks: Iterable[_Track]) -> list[list[_Track]]:
+    """Put each tap's together, as far as their appends fit in one request."""
+    bundles, size = list[list[_Track]](), 0
+    for track in sorted(tracks, key=lambda track: track.tap):
+        size += (own := len(track.unanswered.body) if track.unanswered else 0)
+        last = bundles[-1] if bundles else None
+        if not last or last[0].tap != track.tap or len(last) == BUNDLE_FILES or size > BUNDLE_BYTES:
+            bundles.append([])
+            size = own
+        bundles[-1].append(track)
+    return bundles
 
 
 def _is_its_file(track: _Track, path: Path, stamp: Stamp) -> bool:
@@ -418,17 +429,3 @@ def _is_among(track: _Track, unsent: Mapping[Path, File]) -> bool:
 def _next_turn_s(tap: str, now_s: float) -> float:
     """Each tap has its own moment. Those that rotate together would otherwise all send at once."""
     return now_s + APPEND_S - (now_s - xxh3_64_intdigest(os.fsencode(tap)) / 2**64 * APPEND_S) % APPEND_S
-
-
-def _digests(path: Path) -> Iterator[bytes]:
-    """Yield an empty value at each pause, and then the digest of a file's content."""
-    from hypersum.capture.compression import Content
-
-    digest, size = xxh3_128(), 0
-    with path.open("rb") as file:
-        for chunk in Content(file):
-            digest.update(chunk)
-            if (size := size + len(chunk)) >= CHECK_BYTES:
-                size = 0
-                yield b""
-    yield digest.digest()

@@ -62,6 +62,23 @@ def _is_next(file: File) -> bool:
     return file.state in UNSENT and not (file.is_open or file.retry_s)
 
 
+def for_archive(files: Collection[File], room: Mapping[Path, tuple[int, int]]) -> set[Path]:
+    """Return the latest of the files that wait for an archive, in up to half of the room.
+
+    The other half is for an outage, in which no file can go, since the cluster confirms none.
+    """
+    places = {file.path: room.get(file.folder, (0, 0)) for file in files}
+    sizes, taken, kept = Counter[int](), Counter[int](), set[Path]()
+    for file in files:
+        sizes[places[file.path][0]] += file.stamp.size
+    for file in sorted(files, key=lambda file: file.stamp.modified_ns, reverse=True):
+        disk, free = places[file.path]
+        taken[disk] += file.stamp.size
+        if 2 * taken[disk] <= sizes[disk] + free or file.folder not in room:
+            kept.add(file.path)
+    return kept
+
+
 def before_pauses(files: Collection[File], room: Mapping[Path, tuple[int, int]], now_s: float) -> set[Path]:
     """Return the latest files after whose last packet there is a pause, and then another file.
 

@@ -24,9 +24,8 @@ from hypersum import paths
 from hypersum.store import durable
 from hypersum.tap.book import DAYS, DISKS, FILES, LIVES, MARKS, NOTES, UNREAD, Book
 from hypersum.tap.days import Held
-from hypersum.tap.disk.facts import Stamp
+from hypersum.tap.disk.facts import Stamp, digest_of
 from hypersum.tap.file import File, Key, Mark
-from hypersum.tap.state import digest_of
 
 SCHEMA = (
     "CREATE TABLE rows (serial INTEGER PRIMARY KEY AUTOINCREMENT, kind, key, value, UNIQUE (kind, key))",

@@ -139,27 +139,35 @@ def _look_at(file: File, now_s: float) -> Iterator[tuple[File, File | None, floa
 
 
 class OtherClusters:
-    """Knows which files the watchers of other clusters have yet to send."""
+    """Knows which files the watchers of other clusters have yet to send, or keep for an archive."""
 
     def __init__(self, cluster: str, on_note: Callable[[str], None]) -> None:
         self._cluster, self._note_once, self._ledgers = cluster, cache(on_note), dict[Path, Ledger]()
 
-    def wanted(self, tap: str, files: Mapping[Path, File]) -> set[Path]:
-        """Return those of a tap's acknowledged files that must stay for them."""
-        sent, wanted = [file for file in files.values() if file.state is State.ACKNOWLEDGED], set[Path]()
+    def wanted(self, tap: str, files: Mapping[Path, File]) -> tuple[set[Path], set[Path]]:
+        """Return those of a tap's acknowledged files that they have yet to send, and those to archive."""
+        sent = [file for file in files.values() if file.state is State.ACKNOWLEDGED]
+        wanted, unarchived = set[Path](), set[Path]()
         try:
             for cluster, watcher, claim, sharing in state.rivals(self._cluster) if sent else ():
                 reaches = cache(claim.reaches)
                 is_shared = any(tap in one.taps and tap in claim.taps for one in sharing.values())
                 if claimed := [file for file in sent if is_shared or reaches(file.folder)]:
                     books = list(self._books_of(cluster))
-                    if unsent := {file.path for file in claimed if not any(_has(one, file) for one in books)}:
-                        wanted |= unsent
+                    theirs = {file.path: _sent_in(books, file) for file in claimed}
+                    unsent = {path for path, one in theirs.items() if not one}
+                    kept = {
+                        path
+                        for path, one in theirs.items()
+                        if one and claim.until_archived and not one.is_archived
+                    }
+                    wanted, unarchived = wanted | unsent, unarchived | kept
+                    if unsent or kept:
                         self._explain(watcher, claim, any(reaches(file.folder) for file in claimed))
         except OSError as error:
             self._note_once(f"nothing is removed, since another cluster's watcher may need it: {error}")
-            return set(files)
-        return wanted
+            return set(files), set()
+        return wanted, unarchived
 
     def _books_of(self, cluster: str) -> Iterator[Book]:
         for path in paths.listed(state.state_folder(), f"ledger-{cluster}-*.sqlite"):
@@ -171,10 +179,15 @@ class OtherClusters:
     def _explain(self, watcher: str, claim: state.Claim, is_near: bool) -> None:
         store = os.fsdecode(claim.client_file) or "another cluster"
         text = f"files are kept until the watcher for {store} has sent them"
+        text += ", and its archive has their days" * claim.until_archived
         stopped = ". It has stopped: start it, or give --take-over if it has ended for good"
+        if watcher.startswith("watch-"):
+            stopped = f". It left {state.state_folder() / watcher}.sqlite: start it with this release, or "
+            stopped += "give --take-over if it has ended for good"
         moved = ". It watches another folder: give it this one, or give --take-over if they have parted"
         self._note_once(text + (stopped if not state.is_running(watcher) else "" if is_near else moved))
 
 
-def _has(book: Book, file: File) -> bool:
-    return bool((theirs := book.files.get(file.key)) and theirs.state is State.ACKNOWLEDGED)
+def _sent_in(books: Iterable[Book], file: File) -> File | None:
+    records = (book.files.get(file.key) for book in books)
+    return next((one for one in records if one and one.state is State.ACKNOWLEDGED), None)

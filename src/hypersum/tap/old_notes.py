@@ -2,58 +2,34 @@
 
 Each cluster, `--tap`, set of folders and host had a SQLite file, with a second copy of its *debts*:
 the files that were owed. A watcher takes all of its own notes, and only the holds of others. They are read
-from a copy, and stay as they are.
+from a copy, and stay as they are. They don't list their folders, so until their own watcher has started
+again they claim every folder for their cluster.
 """
 
-import json
 import os
 import re
-import shutil
-import sqlite3
-import tempfile
-from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, suppress
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
 from hypersum import paths
-from hypersum.errors import HypersumError
 from hypersum.periods import parse_day, start_s
 from hypersum.protocol.config import ClientConfig
 from hypersum.tap.book import DAYS, DISKS, FILES, LIVES, MARKS, NOTES, REOPENED, UNREAD, Book
 from hypersum.tap.days import Held
-from hypersum.tap.disk.facts import IDENTITY_DIGITS, Sight, Stamp, day_at
+from hypersum.tap.disk.facts import IDENTITY_DIGITS, Sight, Stamp, day_at, digest_of
 from hypersum.tap.disk.mounts import identity_of, numbers_of, split_at_process
 from hypersum.tap.disk.openings import sight_of
 from hypersum.tap.file import File, Mark, Refusal, State
 from hypersum.tap.ledger import Row
 from hypersum.tap.neighbours import Holds
-from hypersum.tap.state import digest_of, digests_of, host_digest, state_folder
-
-TABLES = "days", "lives", "disks", "entries", "sent", "marks"
-DAMAGE = AttributeError, KeyError, TypeError, ValueError, HypersumError  # A row that has one is passed over.
-
-
-class _Notes(NamedTuple):
-    name: str
-    rows: dict[str, list[Any]]  # By table.
-    entries: dict[str, dict[bytes, bytes]]  # By kind and key.
-    unread: str  # The last day that lost debts may have held.
-
-    def decoded(self, kind: str) -> Iterator[tuple[Any, Any]]:
-        for key, value in self.entries[kind].items():
-            with suppress(*DAMAGE):
-                yield json.loads(key or b"0"), json.loads(value)
-
-    @property
-    def owner(self) -> dict[str, Any]:
-        """Releases up to 0.6.0 noted none."""
-        return next((owner for _, owner in self.decoded("owner")), {})
+from hypersum.tap.old_files import DAMAGE, Notes, read_notes, written_s
+from hypersum.tap.state import digests_of, host_digest, state_folder
 
 
 class OldNotes:
@@ -63,35 +39,41 @@ class OldNotes:
         self._config, self._tap, self._reals, self._watcher = config, tap, reals, watcher
 
     @cached_property
-    def _all(self) -> list[_Notes]:
+    def _all(self) -> list[Notes]:
         """The latest first."""
         found = {path.with_suffix(".sqlite") for path in paths.listed(state_folder(), "watch-*")}
-        return [_read(path) for path in sorted(found, key=_written_s, reverse=True)]
+        return [read_notes(path) for path in sorted(found, key=written_s, reverse=True)]
 
     @cached_property
-    def _own(self) -> _Notes | None:
+    def _own(self) -> Notes | None:
+        return next((one for name in self.own_names for one in self._all if one.name == name), None)
+
+    @cached_property
+    def own_names(self) -> list[str]:
+        """Those of the notes that this very watcher has kept in any release, the best first."""
         with suppress(OSError):
-            names, spool = set[str](), digest_of(sorted(map(identity_of, self._reals)))
+            spool, host = digest_of(sorted(map(identity_of, self._reals))), host_digest()
             lasting = [
                 sorted(_lasting_name(real, how) for real in self._reals) for how in (identity_of, numbers_of)
             ]
-            for folders in *lasting, sorted(str(real.resolve()) for real in self._reals):
-                names.add(f"watch-{digest_of((self._config.ca_certificate, self._tap, folders))}")
-            for notes in self._all:
-                owner = notes.owner
-                is_here = owner.get("host") == host_digest() or owner.get("spool") == spool
-                if (
-                    is_here
-                    and self._is_of_cluster(notes)
-                    and owner["folders"] == digest_of((self._tap, lasting[0]))
-                ):
-                    return notes
+            folders = digest_of((self._tap, lasting[0]))
+            owned = [
+                notes.name
+                for notes in self._all
+                if (notes.owner.get("host") == host or notes.owner.get("spool") == spool)
+                and self._is_of_cluster(notes)
+                and notes.owner["folders"] == folders
+            ]
             # Damaged notes are known by their name alone, and so are those up to 0.6.0.
-            own = digest_of((self._tap, lasting[0])), digests_of(self._config)[0], host_digest()
-            return next((one for one in self._all if one.name in {*names, f"watch-{digest_of(own)}"}), None)
-        return None
+            lasting.append(sorted(str(real.resolve()) for real in self._reals))
+            keys = [(self._config.ca_certificate, self._tap, one) for one in lasting]
+            names = {
+                f"watch-{digest_of(key)}" for key in (*keys, (folders, digests_of(self._config)[0], host))
+            }
+            return owned + [notes.name for notes in self._all if notes.name in names]
+        return []
 
-    def _is_of_cluster(self, notes: _Notes) -> bool:
+    def _is_of_cluster(self, notes: Notes) -> bool:
         return not {notes.owner.get("authority"), notes.owner.get("access")}.isdisjoint(
             digests_of(self._config)
         )
@@ -141,7 +123,7 @@ class OldNotes:
         book.put(NOTES, done, "yes")
 
 
-def _sent(notes: _Notes, tap: str, tap_of: Callable[[Path], str], watcher: str) -> Iterator[Row]:
+def _sent(notes: Notes, tap: str, tap_of: Callable[[Path], str], watcher: str) -> Iterator[Row]:
     for row in (row for table in ("days", "lives", "marks") for row in notes.rows[table] if row[0] == tap):
         with suppress(*DAMAGE):
             if isinstance(row[1], bytes):
@@ -180,7 +162,7 @@ def _sent(notes: _Notes, tap: str, tap_of: Callable[[Path], str], watcher: str) 
                 )
 
 
-def _debts(notes: _Notes, taken: set[bytes]) -> Iterator[tuple[set[str], File]]:
+def _debts(notes: Notes, taken: set[bytes]) -> Iterator[tuple[set[str], File]]:
     """Yield each with the taps that it holds, unless other notes have `taken` it, and may have paid it."""
     name = notes.entries["name"].get(b"", f"{notes.name}.sqlite".encode())
     for key, debts in notes.decoded("debts"):
@@ -212,38 +194,6 @@ def _debts(notes: _Notes, taken: set[bytes]) -> Iterator[tuple[set[str], File]]:
 def _file_of(path: Path, folder: Path, inode: int, first_us: int, copy: dict[str, Any]) -> File:
     sight = msgspec.convert(copy | {"first_us": first_us, "earliest_us": first_us}, Sight)
     return File(path, folder, Stamp(inode, int(copy["size"]), int(copy["modified_ns"])), sight)
-
-
-def _read(path: Path) -> _Notes:
-    rows, is_whole = defaultdict[str, list[Any]](list), False
-    with suppress(OSError, sqlite3.Error), tempfile.TemporaryDirectory() as folder:
-        shutil.copyfile(path, copy := Path(folder, "notes"))
-        with suppress(FileNotFoundError):
-            shutil.copyfile(f"{path}-wal", f"{copy}-wal")
-        with closing(sqlite3.connect(copy)) as db:
-            present = {name for (name,) in db.execute("SELECT name FROM sqlite_master")}
-            for table in present.intersection(TABLES):  # Earlier releases had fewer.
-                rows[table].extend(db.execute(f"SELECT * FROM {table} ORDER BY rowid"))
-        is_whole = bool(present)
-    with suppress(OSError, ValueError):
-        digest, _, data = path.with_suffix(".holds").read_bytes().partition(b"\n")
-        if not is_whole and digest.decode() == digest_of(data):
-            for table, copied in msgspec.msgpack.decode(data).items():
-                rows[table] += copied
-            is_whole = True
-    entries = defaultdict[str, dict[bytes, bytes]](dict)
-    for kind, key, value in rows["entries"]:
-        entries[kind][key] = value
-    unread = os.fsdecode(entries["unread"].get(b"", b"")) if is_whole else day_at(_written_s(path))
-    return _Notes(path.stem, rows, entries, unread)
-
-
-def _written_s(path: Path) -> float:
-    found = (
-        paths.stat_of(Path(f"{path.with_suffix('')}{end}"))
-        for end in (".sqlite", ".sqlite-wal", ".holds", ".damaged")
-    )
-    return max((status.st_mtime for status in found if status), default=0)
 
 
 def _path(raw: bytes) -> Path:

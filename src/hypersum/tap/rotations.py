@@ -8,7 +8,6 @@ every writer has got past a day.
 
 from bisect import bisect_left, bisect_right, insort
 from collections.abc import Iterable, Iterator, Sequence
-from heapq import nlargest
 from math import inf
 from statistics import median_low
 from typing import NamedTuple
@@ -102,7 +101,7 @@ def awaited(files: Iterable[File], end_s: int, now_s: float) -> list[Awaited]:
     that was seen, in which a copier can bring its files too. Copies, and files sent by hand, show no writer.
     """
     own = (file for file in files if file.watcher and (file.span or file.state not in SETTLED))
-    latest = nlargest(LATEST_FILES, own, key=lambda file: (file.begun[0], file.sight.first_us))
+    latest = sorted(own, key=lambda file: (file.begun[0], file.sight.first_us))[-LATEST_FILES:]
     seen_s = {span_of(forms): min(file.begun for file in forms)[1] for forms in captures_in(latest)}
     if not (behind := [span for span in _chained(seen_s)[0] if span.last_s < end_s]):
         return []

@@ -4,7 +4,10 @@ It tells each tap's book what it finds and what the cluster answers, and decides
 runs it over the given files once, and `watch.py` over folders for ever.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+import shutil
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
@@ -15,13 +18,14 @@ from hypersum.capture.names import tap_in
 from hypersum.errors import Copy, Refused
 from hypersum.paths import real_path
 from hypersum.plan.receipt import Ack, Parent
+from hypersum.protocol import api
 from hypersum.tap import removal, state
-from hypersum.tap.book import Book
+from hypersum.tap.book import NOTES, REOPENED, Book
 from hypersum.tap.decide import Effect, Facts, Policy, Remove, decide
 from hypersum.tap.disk.facts import RETRY_S, Stamp, Unfinished
 from hypersum.tap.disk.listing import find_captures
 from hypersum.tap.disk.openings import length_of
-from hypersum.tap.file import NEVER_S, File, State
+from hypersum.tap.file import NEVER_S, File, Key, State
 from hypersum.tap.sender import Outcome, Sender
 
 if TYPE_CHECKING:
@@ -70,6 +74,8 @@ class Driver:
         self.unfinished: list[Unfinished] = []  # At the last look.
         self.real_folder = cache(real_path)
         self._other_clusters: OtherClusters | None = None
+        self.archived = defaultdict[str, set[Key]](set)  # By tap, as the cluster last said.
+        self.gave_way_s = defaultdict[str, float](float)
 
     def book(self, tap: str) -> Book:
         """Return a tap's book."""
@@ -83,14 +89,38 @@ class Driver:
 
     def facts(self, book: Book) -> Facts:
         """Return what the decision needs to know of a tap, beside its book."""
-        facts = Facts(self.unfinished)
+        facts, unarchived = Facts(self.unfinished), set[Path]()
+        if self.policy.until_archived:
+            archived = self.archived[book.tap]
+            unarchived = {path for path, file in book.here.items() if file.key not in archived}
         if self.policy.remove_sent and state.may_have_others(self.cluster):
             if not self._other_clusters:
                 from hypersum.tap.neighbours import OtherClusters
 
                 self._other_clusters = OtherClusters(self.cluster, self.sender.on_note)
-            facts.wanted = self._other_clusters.wanted(book.tap, book.here)
+            facts.wanted, awaited = self._other_clusters.wanted(book.tap, book.here)
+            for file in list(book.here.values()) if self.policy.until_archived else ():
+                if not (file.is_archived or file.path in unarchived):
+                    book.update(replace(file, is_archived=True))
+            unarchived |= awaited
+        facts.unarchived = unarchived
+        if unarchived or (self.policy.remove_sent and REOPENED in book.tables[NOTES]):
+            facts.room = dict(_room_in({file.folder for file in book.here.values()}))
         return facts
+
+    def check_in(self, book: Book, watcher: api.Watcher | None = None) -> Callable[[], None]:
+        """Return a call, for any thread, that finds out which files sent so far are archived."""
+        sent = (file for file in book.here.values() if self.policy.until_archived)
+        days = {file.key: {*file.ack.days} - {*file.ack.stray_days} for file in sent if file.ack}
+        call = api.CheckIn(
+            book.tap, tuple(sorted(set().union(*days.values()))[: api.MAX_CHECKED_DAYS]), watcher
+        )
+
+        def ask() -> None:
+            archived = set(self.sender.cluster.call(call))
+            self.archived[book.tap] = {key for key, own in days.items() if own <= archived}
+
+        return ask
 
     def decide(self) -> list[Effect]:
         """Return what is to be done now, for all taps."""
@@ -123,9 +153,11 @@ class Driver:
     def acknowledge(self, file: File, ack: Ack, at_s: float, parent: Parent | None = None) -> None:
         """Note that the cluster held all of a closed file at that time."""
         book = self.book_of(file.path)
-        book.acknowledge(
-            self.as_sent(book, file, ack), ack=ack, parent=parent, confirmed_s=at_s, span=file.span_with(ack)
-        )
+        if ack.new_packets:  # Its day has been deleted since.
+            self.archived[book.tap].discard(file.key)
+        sent, span = self.as_sent(book, file, ack), file.span_with(ack)
+        is_archived = file.is_archived and not ack.new_packets
+        book.acknowledge(sent, ack=ack, parent=parent, confirmed_s=at_s, span=span, is_archived=is_archived)
 
     def as_sent(self, book: Book, file: File, ack: Ack) -> File:
         """Return the record with what other forms it can stand for."""
@@ -143,8 +175,21 @@ class Driver:
         ):
             return False
         book.leave(file)
+        if effect.is_early:
+            self.gave_way_s[book.tap] = self.clock()
+            self.sender.on_note(
+                f"{file.path}: removed BEFORE its day is in the home archive, since the files that wait "
+                "for that have taken half of the disk's room: run `hypersum archive` to there, "
+                "or give the folder more room"
+            )
         return True
 
     def on_holed(self, path: Path, stamp: Stamp) -> None:
         """Note that all the bytes of a file with a hole have been sent in another."""
         self.book_of(path).prove(File(path, self.real_folder(path.parent), stamp))
+
+
+def _room_in(folders: Iterable[Path]) -> Iterator[tuple[Path, tuple[int, int]]]:
+    for folder in folders:
+        with suppress(OSError):
+            yield folder, (folder.stat().st_dev, shutil.disk_usage(folder).free)

@@ -57,6 +57,7 @@ def send(
     *,
     done: Sequence[str] = (),
     remove_sent: bool = False,
+    until_archived: bool = False,
     on_start: Callable[[Sequence[Path]], None] = lambda _: None,
 ) -> SendResult:
     """Send the captures in `paths`, then sign the days `done` off for each tap that has sent all of them."""
@@ -75,7 +76,7 @@ def send(
     # A day that is deleted after this stamp can't be signed off. So no file may be recorded before it.
     stamp = meanwhile(partial(sender.cluster.call, api.GetStamp(), busy_s=sender.timeout_s)) if done else None
     sender = replace(sender, before_ending=partial(wait, [stamp])) if stamp else sender
-    run = _Run(sender, Policy(remove_sent, sorted(set(done))), paths)
+    run = _Run(sender, Policy(remove_sent, sorted(set(done)), until_archived), paths)
     run.send_all(captures)
     for error in sender.pipes.cut_off:
         run.fail(error)
@@ -83,6 +84,9 @@ def send(
         sender.on_note("nothing is signed off, since the input was stopped before its end")
     elif stamp:
         run.sign_off(stamp.result())
+    kept = sum(file.state is State.ACKNOWLEDGED for book in run.books.values() for file in book.here.values())
+    if kept and until_archived:
+        sender.on_note(f"{kept:,} of the files stay until the home archive has their days: send again then")
     if lost:
         raise lost[0]
     return run.result
@@ -115,6 +119,8 @@ class _Run(Driver):
                 if time.monotonic() > removed_s + REMOVE_S:
                     self._remove()
                     removed_s = time.monotonic()
+            for book in self.books.values() if self.policy.until_archived else ():
+                self.check_in(book)()
         finally:
             self._remove()
 

@@ -1,6 +1,5 @@
 """A watcher's folders and its taps' ledgers: each scan tells the books what has come, changed and gone."""
 
-import shutil
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import cache, lru_cache, partial
@@ -11,7 +10,7 @@ from msgspec.structs import replace
 from hypersum.capture.names import tap_in
 from hypersum.paths import real_path
 from hypersum.tap import neighbours, old_notes, state
-from hypersum.tap.book import DISKS, FILES, NOTES, REOPENED, Book
+from hypersum.tap.book import DISKS, FILES, NOTES, Book
 from hypersum.tap.day_end import MovingOn
 from hypersum.tap.days import unsigned
 from hypersum.tap.decide import Facts, Policy
@@ -44,10 +43,13 @@ class Spool(Driver):
         self.scanner, self.moving = Scanner(folders, sender.tap_of), MovingOn(clock())
         self.ledgers: dict[str, Ledger] = {}
         self._reals = list(map(real_path, folders))
-        self.presence = state.Presence(sender.cluster.config, sender.tap, self._reals, client_file)
+        self.presence = state.Presence(
+            sender.cluster.config, sender.tap, self._reals, client_file, until_archived=policy.until_archived
+        )
         self._old_notes = old_notes.OldNotes(
             sender.cluster.config, sender.tap, self._reals, self.presence.watcher
         )
+        self.presence.succeed(self._old_notes.own_names)
         self._new_taps: set[str] = set()  # Whose books no scan has yet been through.
         self._taps_by_folder: dict[Path, str] = {}  # By real path, of all folders that were reached.
         self._reached: set[Path] = set()
@@ -251,8 +253,6 @@ class Spool(Driver):
             facts.compressing = {
                 path for path, file in book.busy.items() if _is_being_compressed_into(book, file)
             }
-        if self.policy.remove_sent and REOPENED in book.tables[NOTES]:
-            facts.room = {folder: _room_in(folder) for folder in {file.folder for file in book.here.values()}}
         return facts
 
     def _missing_disks(self, book: Book, since: str) -> Iterator[tuple[Path, str]]:
@@ -282,9 +282,3 @@ def _is_being_compressed_into(book: Book, file: File) -> bool:
     # One that comes from elsewhere may be the finished file, of which the source is an early copy.
     is_copy = not source.is_owed and source.sight.start and source.sight.start == file.sight.start
     return bool(is_copy) and writers.is_written_from(file.path, name)
-
-
-def _room_in(folder: Path) -> tuple[int, int]:
-    with suppress(OSError):
-        return folder.stat().st_dev, shutil.disk_usage(folder).free
-    return 0, 0

@@ -5,13 +5,14 @@ ledger-C-T.sqlite      The ledger of the tap whose name has the digest T
 ledger-C-T.holds       A second copy of what holds its sign-offs
 watcher-C-W.json       The `Claim` of the watcher W
 watcher-W.lock         Locked at byte 0 while that runs, and at a tap's byte while it is *blind* for that tap
+watch-N.sqlite         An earlier release's notes, which claim every folder: see `old_notes.py`
+ended-watch-N          Empty. A watcher has taken those notes' place, or the operator has ended their claim
 
 A watcher is blind while a day may be held by something that the ledger lacks: a folder that it can't read, or
 a change that it can't store. A lock shows that even on a full disk.
 """
 
 import fcntl
-import hashlib
 import os
 import socket
 import struct
@@ -24,6 +25,7 @@ import msgspec
 from hypersum import paths
 from hypersum.protocol.config import ClientConfig
 from hypersum.store import durable
+from hypersum.tap.disk.facts import digest_of
 from hypersum.tap.disk.mounts import identity_of
 
 _MACHINE_ID = Path("/etc/machine-id")
@@ -33,11 +35,6 @@ _FLOCK = struct.Struct("hhqqi4x")  # `struct flock`.
 def state_folder() -> Path:
     """Return the folder in which this user's commands keep what must outlast them."""
     return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "hypersum"
-
-
-def digest_of(value: object) -> str:
-    """Return a short name for a value."""
-    return hashlib.sha256(repr(value).encode()).hexdigest()[:16]
 
 
 def host_digest() -> str:
@@ -55,11 +52,16 @@ def digests_of(config: ClientConfig) -> tuple[str, str]:
 
 def cluster_of(config: ClientConfig) -> str:
     """Return the name under which this folder knows a cluster. A watcher needs it while that is down, too."""
-    for digest in digests_of(config):
+    return cluster_known_by(*digests_of(config))
+
+
+def cluster_known_by(authority: str, access: str) -> str:
+    """Return the same for a cluster's `digests_of`."""
+    for digest in authority, access:
         with suppress(OSError):  # Reading a ledger will say so.
             for path in sorted(paths.listed(state_folder(), f"cluster-*-{digest}")):
                 return path.name.split("-")[1]
-    return digests_of(config)[0]
+    return authority
 
 
 def ledger_path(cluster: str, tap: str) -> Path:
@@ -103,6 +105,7 @@ class Claim(msgspec.Struct, frozen=True):
     client_file: bytes = b""
     taps: frozenset[str] = frozenset()
     places: frozenset[str] = frozenset()  # What the folders are, under any path: see `identity_of`.
+    until_archived: bool = False  # Its cluster needs a file until an archive has it.
 
     @property
     def paths(self) -> list[Path]:
@@ -140,6 +143,11 @@ def claims() -> Iterator[tuple[str, str, Claim]]:
         except (OSError, ValueError) as error:
             if not isinstance(error, paths.ABSENT):
                 yield cluster, watcher, Claim()
+    for path in {one.with_suffix(".sqlite") for one in paths.listed(state_folder(), "watch-*")}:
+        if not paths.exists(path.with_name(f"ended-{path.stem}")):
+            from hypersum.tap.old_files import digests_in
+
+            yield cluster_known_by(*digests_in(path)), path.stem, Claim()
 
 
 def rivals(cluster: str) -> Iterator[tuple[str, str, Claim, dict[str, Claim]]]:
@@ -157,14 +165,14 @@ def rivals(cluster: str) -> Iterator[tuple[str, str, Claim, dict[str, Claim]]]:
 def may_have_others(cluster: str) -> bool:
     """Return whether a watcher of another cluster may have a claim."""
     with suppress(OSError):
-        return any(
-            f"-{cluster}-" not in path.name for path in paths.listed(state_folder(), "watcher-*-*.json")
-        )
+        return any(other != cluster for other, _, _ in claims())
     return True
 
 
 def withdraw(cluster: str, watcher: str) -> None:
     """Remove the claim of a watcher that has stopped."""
+    if watcher.startswith("watch-"):
+        (state_folder() / f"ended-{watcher}").touch()
     for name in f"watcher-{cluster}-{watcher}.json", f"watcher-{watcher}.lock":
         (state_folder() / name).unlink(missing_ok=True)
 
@@ -173,22 +181,28 @@ class Presence:
     """Shows other processes that a watcher runs, and what it claims."""
 
     def __init__(
-        self, config: ClientConfig, tap: str | None, folders: list[Path], client_file: Path | None
+        self,
+        config: ClientConfig,
+        tap: str | None,
+        folders: list[Path],
+        client_file: Path | None,
+        *,
+        until_archived: bool = False,
     ) -> None:
         self.cluster, self._config = cluster_of(config), config
         self.watcher = digest_of((host_digest(), self.cluster, tap, sorted(map(bytes, folders))))
         own_file = bytes(client_file.absolute()) if client_file else b""
-        self.claim = Claim(frozenset(map(bytes, folders)), own_file, places=places_of(folders))
+        own = frozenset(map(bytes, folders))
+        self.claim = Claim(own, own_file, places=places_of(folders), until_archived=until_archived)
         self._is_written, self._blind = False, set[str]()
         self._lock: int | None = None
         with suppress(OSError):
             for cluster, watcher, claim in list(claims()):
-                # A container gets another name each time it is made. A client file may be a new cluster's.
+                # A container gets another name each time it is made.
                 is_same = cluster == self.cluster and all(map(self.claim.has, claim.paths))
-                is_replaced = cluster != self.cluster and own_file and claim.client_file == own_file
                 if watcher == self.watcher:
                     self.claim = msgspec.structs.replace(self.claim, taps=claim.taps)
-                elif (is_same or is_replaced) and not is_running(watcher):
+                elif is_same and not is_running(watcher):
                     withdraw(cluster, watcher)
         self.extend((), ())
 
@@ -201,6 +215,7 @@ class Presence:
             before.client_file,
             before.taps | set(taps),
             before.places | places_of(linked),
+            before.until_archived,
         )
         lock = folder / f"watcher-{self.watcher}.lock"
         path = folder / f"watcher-{self.cluster}-{self.watcher}.json"
@@ -220,6 +235,12 @@ class Presence:
             with durable.writing(path, 0o600) as file:
                 file.write(msgspec.json.encode(claim))
             self._is_written = True
+
+    def succeed(self, notes: Iterable[str]) -> None:
+        """End the claims of an earlier release's notes, if this watcher's own is there in their place."""
+        with suppress(OSError):
+            for name in notes if self._is_written else ():
+                withdraw(self.cluster, name)
 
     def show_blind(self, tap: str, is_blind: bool) -> None:
         """Show the tap's other watchers whether this one is."""

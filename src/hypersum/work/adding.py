@@ -1,12 +1,13 @@
 """A worker's attempt at a task."""
 
+import asyncio
 import os
 from bisect import bisect_left
 from collections import deque
 from collections.abc import Iterable, Sequence
 from functools import partial
 from itertools import chain, islice, starmap
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -15,6 +16,7 @@ from hypersum.matrix.add import Tile, add_apart, add_tiles, summarize_sum
 from hypersum.matrix.block import StoredBlock
 from hypersum.matrix.cells import fingerprint
 from hypersum.matrix.summary import SectionSummary, Summary, merge
+from hypersum.matrix.table import unstamped
 from hypersum.matrix.tile import assemble, block_index, decode, interleave
 from hypersum.plan.cuts import Mark, block_mark, thin
 from hypersum.plan.manifest import TileEntry
@@ -27,6 +29,16 @@ from hypersum.work.indexes import Due, Growth, Indexes
 from hypersum.work.site import Site, all_of
 
 
+class _Slices(NamedTuple):
+    """The cells of a task's inputs, each with its `Input.tap`."""
+
+    data: list[bytes]
+    taps: list[int]
+
+    def add_apart(self, cuts: Sequence[bytes]) -> list[StoredBlock]:
+        return add_apart(self.data, cuts, taps=self.taps)
+
+
 async def perform(site: Site, order: Order) -> Result:
     return (await perform_together(site, [order]))[0]
 
@@ -34,16 +46,23 @@ async def perform(site: Site, order: Order) -> Result:
 async def perform_together(
     site: Site, orders: Sequence[Order], indexes: Indexes | None = None
 ) -> list[Result]:
-    """Perform orders that add the same new cells, fetching and adding those once."""
+    """Perform orders that add the same new cells, fetching and adding those once.
+
+    Partials share no cells. They only start together, so that their reads from one holder share a call.
+    """
+    if len(orders) > 1 and not orders[0].final:
+        return await all_of(perform(site, order) for order in orders)
     new = list(dict.fromkeys(one for order in orders for one in order.inputs))
     for order in orders:
         refuse_overlap([*(Input(tile.lo, tile.hi, tile.ref, OLD) for tile in order.old), *order.inputs])
     refuse_overlap(new)
     ranges = ranges_of(orders)
 
-    async def fetch(lo: bytes, hi: bytes) -> list[bytes]:
-        stored = [one.ref for one in new if not one.data and one.lo < hi and lo < one.hi]
-        return [*await _fetch(site, stored, lo, hi), *(one.data for one in new if one.data)]
+    async def fetch(lo: bytes, hi: bytes) -> _Slices:
+        stored = [one for one in new if not one.data and one.lo < hi and lo < one.hi]
+        carried, taps = [one.data for one in new if one.data], [one.tap for one in stored]
+        slices = await _fetch(site, (one.ref for one in stored), unstamped(lo) if any(taps) else lo, hi)
+        return _Slices([*slices, *carried], [*taps, *[0] * len(carried)])
 
     try:
         inputs = await all_of(starmap(fetch, ranges))
@@ -51,11 +70,12 @@ async def perform_together(
             return [await site.compute(partial(_carried, orders[0], inputs[0]))]
         if len(orders) == 1 and not orders[0].kept:
             steps, done = [[*orders]], [await _write(site, orders[0], inputs[0])]
-            sizes = [sum(map(len, inputs[0]))]
+            sizes = [sum(map(len, inputs[0].data))]
         else:
             steps = [_steps(order) for order in orders]
             cuts = sorted({key for own in steps for step in own for key in (step.lo, step.hi)})
-            sums = map(add_apart, inputs, ([key for key in cuts if lo <= key <= hi] for lo, hi in ranges))
+            own_cuts = ([key for key in cuts if lo <= key <= hi] for lo, hi in ranges)
+            sums = map(_Slices.add_apart, inputs, own_cuts)
             blocks = await site.compute(partial(list[StoredBlock], chain.from_iterable(sums)))
             del inputs, sums
             done = await _extend(site, list(chain.from_iterable(steps)), blocks, indexes)
@@ -98,26 +118,27 @@ def _joined(parts: Sequence[Result]) -> Result:
     return Result(tiles, tuple(summary for part in parts for summary in part.summaries))
 
 
-def _carried(order: Order, inputs: Sequence[bytes]) -> Result:
-    data = assemble(blocks := add_apart(inputs, order.cuts))
+def _carried(order: Order, inputs: _Slices) -> Result:
+    data = assemble(blocks := inputs.add_apart(order.cuts))
     tile = TileEntry(order.lo, order.hi, Ref(_name(order), (), 0, len(data)), sum(b.cells for b, _ in blocks))
     return Result((tile,), marks=tuple(block_mark(block) for block, _ in blocks), data=data)
 
 
-async def _write(site: Site, order: Order, new: Sequence[bytes]) -> Result:
+async def _write(site: Site, order: Order, new: _Slices) -> Result:
     """Make tiles of the old ones and the new cells."""
-    inputs = [*await _fetch(site, (ref for tile in order.old for ref in tile.refs), order.lo, order.hi), *new]
+    old = await _fetch(site, (ref for tile in order.old for ref in tile.refs), order.lo, order.hi)
 
     def add() -> tuple[list[Tile], list[Mark]]:
         tiles = list(
             add_tiles(
-                inputs,
+                [*old, *new.data],
                 order.lo,
                 order.hi,
                 max_cells=order.tile_cells,
                 summarize=order.final,
                 slices=order.readers,
                 floors=order.floors,
+                taps=[*[0] * len(old), *new.taps],
             )
         )
         blocks = (block for tile in tiles for block in block_index(tile.data))
@@ -164,7 +185,7 @@ async def _extend(
     async def write() -> None:
         while written:
             at, step = written.popleft()
-            results[at] = await _write(site, step, [assemble(gained[at])])
+            results[at] = await _write(site, step, _Slices([assemble(gained[at])], [0]))
 
     data, places = interleave(blocks, [run for _, run in grown.values() if run])
     blob = _name(steps[0])
@@ -221,17 +242,17 @@ def _within_limits(step: Order, new: Sequence[StoredBlock]) -> Order:
 
 
 async def _summaries(site: Site, growths: Sequence[Growth], indexes: Indexes | None) -> list[Summary]:
-    """Degrees and top lists don't add, so a tile that has no index is read. Services have only totals."""
+    """Degrees and top lists don't add, so a tile that has no index is read. The table has only totals."""
     found = dict[int, Summary]()
     if indexes and growths:
-        known = await site.compute(lambda: list(map(indexes.summary, growths)))
+        known = await _indexed(site, growths, indexes)
         found = {at: summary for at, summary in enumerate(known) if summary and growths[at].step.has_lists}
     unread = ((at, growth) for at, growth in enumerate(growths) if at not in found)
 
     async def read() -> None:
         for at, (step, _, blocks) in unread:
             [tile] = step.old
-            if tile.sums and tile.sums[0][0].has_service:
+            if tile.sums and not tile.sums[0][0].has_links:
                 old = Summary({section: SectionSummary.bare(*totals) for section, *totals in tile.sums})
                 new = await site.compute(partial(summarize_sum, [assemble(blocks)], tile.lo, tile.hi))
                 found[at] = merge([old, new])
@@ -239,8 +260,37 @@ async def _summaries(site: Site, growths: Sequence[Growth], indexes: Indexes | N
             layers = [*await _fetch(site, tile.refs, tile.lo, tile.hi), assemble(blocks)]
             found[at] = await site.compute(partial(summarize_sum, layers, tile.lo, tile.hi, step.floors))
 
-    await all_of([read(), read()])  # Two tiles are held at a time: one computes while the other is read.
+    slow = [growth for at, growth in enumerate(growths) if at not in found]
+    try:
+        await all_of([read(), read()])  # Two tiles are held at a time: one computes while the other is read.
+    except asyncio.CancelledError:
+        # For lack of their indexes it has been overtaken, and so would every later attempt be.
+        if indexes:
+            gains = (sum(block.size for block, _ in one.blocks) / one.new.size for one in slow)
+            indexes.note_soon([Due(one.step.old[0], gain) for one, gain in zip(slow, gains, strict=True)])
+        raise
     return [found[at] for at in range(len(growths))]
+
+
+async def _indexed(site: Site, growths: Sequence[Growth], indexes: Indexes) -> list[Summary | None]:
+    """Return the summary of each that gains little and has an index, even one without its last additions."""
+
+    def look_up(growth: Growth) -> tuple[Summary | None, Sequence[Ref]]:
+        if growth.is_large():
+            return None, ()
+        if summary := indexes.summary(growth):
+            return summary, ()
+        missed = indexes.missed(growth.step.old[0])
+        return None, () if growth.is_large(missed) else missed
+
+    async def caught_up(growth: Growth, summary: Summary | None, missed: Sequence[Ref]) -> Summary | None:
+        if not missed:
+            return summary
+        layers = await _fetch(site, missed, growth.new.lo, growth.new.hi)
+        return await site.compute(partial(indexes.summary, growth, layers))
+
+    known = await site.compute(lambda: list(map(look_up, growths)))
+    return await all_of(caught_up(growth, *own) for growth, own in zip(growths, known, strict=True))
 
 
 async def _fetch(site: Site, refs: Iterable[Ref], lo: bytes, hi: bytes) -> list[bytes]:

@@ -9,7 +9,6 @@ from itertools import starmap
 
 from msgspec.structs import replace
 
-from hypersum.capture.census import Kind
 from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.matrix.summary import TOP, Summary
 from hypersum.plan import records
@@ -17,7 +16,7 @@ from hypersum.plan.bands import Band, Worker
 from hypersum.plan.first_close import slowest
 from hypersum.plan.manifest import SHORT_TOP, BandPage, Page, TileEntry
 from hypersum.plan.pages import BandSummary, highest_floors, next_page, shortened
-from hypersum.plan.schedule import SLOW_S, Attempt, InputLost, Schedule
+from hypersum.plan.schedule import Attempt, InputLost, Schedule
 from hypersum.plan.snapshot import BandResult, Level
 from hypersum.plan.stored import Ref
 from hypersum.plan.task import Order, Result
@@ -26,10 +25,13 @@ from hypersum.store.blob_names import owner_of
 from hypersum.store.waiting import wait_at_most
 from hypersum.work.pages import read_tiles, save_pages
 from hypersum.work.site import Site, all_of
+from hypersum.work.stopwatch import Stopwatch
 
 TICK_S = 0.1  # How often to look for slow attempts when nothing ends.
 PATIENCE_S = 20.0  # With a leaf's busy holder, unless the round is a close. Its neighbours are as busy.
-STILL_S = 30.0  # A task of bytes or services may stand still for so long, to give way.
+# The same in a backlog, where counting a node's leaves again takes minutes, and silences its neighbours too.
+BACKLOG_PATIENCE_S = 180.0
+FINDING_S = 5.0  # Then a patient round asks a silent holder again, while its stand-ins are being made.
 Dispatch = Callable[[str, Order], Awaitable[Result]]
 Nodes = Callable[[], Collection[str]]
 FindStandIns = Callable[[tuple[Ref, ...]], Awaitable[list[Ref | None]]]
@@ -40,23 +42,25 @@ def with_stand_ins(
 ) -> Dispatch:
     """Return a `Dispatch` whose attempt, if it can't read a leaf, goes on with one that is made again."""
     known, clock = dict[Ref, Ref](), asyncio.get_running_loop().time
-    is_patient = band.merge or band.is_long
+    is_patient = band.is_background or band.is_long
+    patience_s = BACKLOG_PATIENCE_S if band.is_background and band.is_long else PATIENCE_S * is_patient
     all_leaves = cache(lambda: dict.fromkeys(leaf.ref for leaf in band.leaves))
 
-    async def find_unless_back(leaves: tuple[Ref, ...], holder: str) -> list[Ref | None] | None:
-        """Return None once a holder that is down comes up. To count all its leaves again may take minutes."""
-        if holder not in down():
+    async def find_unless_back(leaves: tuple[Ref, ...], holder: str, silent: bool) -> list[Ref | None] | None:
+        """Return None once the holder is worth asking again. To count its leaves again may take minutes."""
+        if holder not in down() and not (silent and is_patient):
             return await find(leaves)
         finding = asyncio.ensure_future(find(leaves))
+        until_s = clock() + FINDING_S * (holder not in down())
         try:
-            while holder in down() and not finding.done():
+            while (holder in down() or clock() < until_s) and not finding.done():
                 await asyncio.wait([finding], timeout=5 * TICK_S)
             return finding.result() if finding.done() else None
         finally:
             finding.cancel()
 
     async def attempt(worker: str, order: Order) -> Result:
-        tried, until_s = set[Ref](), clock() + PATIENCE_S * is_patient
+        tried, until_s = set[Ref](), clock() + patience_s
         while True:
             used = {one.ref: known.get(one.ref, one.ref) for one in order.inputs} if known else {}
             inputs = tuple(replace(one, ref=used[one.ref]) for one in order.inputs) if used else order.inputs
@@ -72,8 +76,9 @@ def with_stand_ins(
             gone = {*lost.holders, *(down() if is_patient else absent())}
             leaves |= {now: ref for ref in every if (now := known.get(ref, ref)).holders == lost.holders}
             wanted = tuple(ref for ref in leaves if ref.holders[0] in gone)
-            if (made := await find_unless_back(wanted, lost.holders[0])) is None:
-                until_s = clock() + PATIENCE_S * is_patient
+            was_down = lost.holders[0] in down()
+            if (made := await find_unless_back(wanted, lost.holders[0], result.silent)) is None:
+                until_s = clock() + patience_s * was_down
                 continue
             found = dict(zip(wanted, made, strict=True))
             known.update({leaves[ref]: again for ref, again in found.items() if again})
@@ -90,6 +95,7 @@ async def lead(
     dispatch: Dispatch,
     down: Nodes = tuple,
     worker_of: Callable[[str], Worker | None] = lambda _: None,
+    is_still: Callable[[], bool] = bool,
 ) -> BandResult:
     """Read the band's pages, have its team add the new cells, and store the next pages."""
     tiles, known, floors = {}, {}, {}
@@ -110,7 +116,7 @@ async def lead(
     except InputLost as error:
         return BandResult(lost=error.ref)
     band = replace(band, known=known, floors=floors).with_tiles(tiles, worker_of)
-    return await store(site, band, await drive(band, dispatch, down))
+    return await store(site, band, await drive(band, dispatch, down, is_still))
 
 
 async def store(site: Site, band: Band, result: BandResult) -> BandResult:
@@ -125,11 +131,15 @@ async def store(site: Site, band: Band, result: BandResult) -> BandResult:
     return replace(result, pages=short, stored=stored, holders=holders)
 
 
-async def drive(band: Band, dispatch: Dispatch, down: Nodes) -> BandResult:
-    """Run the band's tree on its team. `dispatch` has a worker perform an order."""
-    clock = asyncio.get_running_loop().time
-    schedule, started_s = Schedule(band.team, band.guests, patient=band.merge), clock()
-    schedule.least_slow_s = SLOW_S if band.kind is Kind.PACKETS else STILL_S
+async def drive(
+    band: Band, dispatch: Dispatch, down: Nodes, is_still: Callable[[], bool] = bool
+) -> BandResult:
+    """Run the band's tree on its team. `dispatch` has a worker perform an order.
+
+    While the round `is_still`, its tasks wait on their workers, and none of them is slow for that.
+    """
+    clock = Stopwatch(is_still)
+    schedule, started_s = Schedule(band.team, band.guests, patient=band.is_background), clock()
     running: dict[asyncio.Future[Result], Attempt] = {}
     done_levels, attempts = [], 0
     times: list[tuple[str, float]] = []
@@ -143,6 +153,7 @@ async def drive(band: Band, dispatch: Dispatch, down: Nodes) -> BandResult:
     try:
         for tasks in levels(band, schedule.results):
             schedule.add(tasks)
+            half_s = 0.0
             while not schedule.finished:
                 for attempt in schedule.start(clock(), down()):
                     order = attempt.task.order(band, schedule.results)
@@ -160,7 +171,10 @@ async def drive(band: Band, dispatch: Dispatch, down: Nodes) -> BandResult:
                         schedule.on_failure(attempt, error, clock())
                     else:
                         schedule.on_result(attempt, result, clock())
-            done_levels.append(Level(len(tasks), clock() - started_s))
+                if not half_s and 2 * (len(schedule.tasks) - len(schedule.results)) <= len(tasks):
+                    half_s = clock() - started_s
+            ends, weights = (round(clock() - started_s, 3), round(half_s, 3)), schedule.weights(tasks)
+            done_levels.append(Level(len(tasks), *ends, sum(weights), max(weights)))
     except InputLost as error:
         return BandResult(lost=error.ref)
     finally:

@@ -1,4 +1,7 @@
-"""Send a worker its orders together, so that it gets and stores the new cells of all its tiles once."""
+"""Send a worker its orders together, so that it gets and stores the new cells of all its tiles once.
+
+Partials of the same keys, as of several hours, go together too. Their leaves have the same holders.
+"""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Hashable, Iterator, Mapping, Sequence
@@ -15,7 +18,7 @@ KEPT_EACH = 4  # With fewer orders that only add to tiles, another core's call a
 
 @dataclass(eq=False)
 class _Turn:
-    """A worker's orders that came in one turn of the event loop, and add the same sums."""
+    """A worker's orders that came in one turn of the event loop, and share their inputs or holders."""
 
     orders: list[Order] = field(default_factory=list)
     calls: dict[int, tuple[asyncio.Future[list[Result]], int]] = field(default_factory=dict)  # By order.
@@ -29,15 +32,14 @@ class Batching:
         self._open: dict[Hashable, _Turn] = {}
 
     async def __call__(self, worker: str, order: Order) -> Result:
-        if not order.final:
-            return (await self._send(worker, _packed([order])))[0]
-        turn = self._open.setdefault(key := (worker, frozenset(one.covers for one in order.inputs)), _Turn())
+        shared = frozenset(one.covers for one in order.inputs) if order.final else (order.lo, order.hi)
+        turn = self._open.setdefault(key := (worker, shared), _Turn())
         at = len(turn.orders)
         turn.orders.append(order)
         await asyncio.sleep(0)
         if self._open.get(key) is turn:
             del self._open[key]
-            for batch in _batches(turn.orders, self._cores_of(worker)):
+            for batch in (_batches if order.final else _shares)(turn.orders, self._cores_of(worker)):
                 call = asyncio.ensure_future(self._send(worker, _packed([turn.orders[n] for n in batch])))
                 turn.calls |= {number: (call, place) for place, number in enumerate(batch)}
         reply, place = turn.calls[at]
@@ -63,12 +65,18 @@ def _batches(orders: Sequence[Order], cores: int) -> Iterator[list[int]]:
         yield from (run[len(run) * n // count : len(run) * (n + 1) // count] for n in range(count))
 
 
+def _shares(orders: Sequence[Order], cores: int) -> Iterator[list[int]]:
+    return (list(range(first, len(orders), cores)) for first in range(min(cores, len(orders))))
+
+
 def _by_place(order: Order) -> Mapping[Hashable, Input]:
     return {(one.covers, one.lo): one for one in order.inputs}
 
 
 def _packed(orders: Sequence[Order]) -> list[Order]:
     """Give the first order the inputs of all. A carried one keeps only the blocks that they need."""
+    if len(orders) > 1 and not orders[0].final:
+        return [_packed([order])[0] for order in orders]
 
     def narrowed(one: Input) -> Input:
         blocks = {stored[0].first: stored for lo, hi in ranges for stored in stored_blocks(one.data, lo, hi)}

@@ -47,6 +47,10 @@ class _Identities:
         return [self._known[count] for count in counts]
 
 
+async def identity_after(pieces: Pieces, segment: Segment, count: int) -> bytes:
+    return (await _Identities(pieces, segment).after([count]))[0]
+
+
 async def compare(
     pieces: Pieces, segment: Segment, relatives: Sequence[Segment], *, separate: bool = False
 ) -> list[Comparison]:

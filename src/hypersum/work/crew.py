@@ -40,7 +40,7 @@ from hypersum.store.format1 import OldReceipt
 from hypersum.store.originals import count_again, identities_of, open_original, search_original, start_of
 from hypersum.tap.disk.writers import Overwritten, State
 from hypersum.work.adding import perform
-from hypersum.work.pieces import Packer, Recount
+from hypersum.work.pieces import Packer, Recount, first_carry
 from hypersum.work.site import all_of, shielded
 
 T = TypeVar("T")
@@ -58,6 +58,7 @@ class FileCount:
     sample_stride: int
     threads: int
     kinds: tuple[Kind, ...] = ONLY_PACKETS
+    mirror: bool = False
 
 
 class _WorkerSite:
@@ -138,7 +139,7 @@ class Crew(_WorkerSite):
         return all(exists(self.blobs.path(leaf.ref.blob)) for leaf in leaves)
 
     async def _sync_leaves(self, pieces: Iterable[Piece]) -> None:
-        blobs = sorted({leaf.ref.blob for piece in pieces for leaf in (*piece.leaves, *piece.measures)})
+        blobs = sorted({leaf.ref.blob for piece in pieces for leaf in piece.all_leaves})
         await asyncio.wrap_future(self._disk.submit(self._sync, blobs))
 
     async def perform(self, order: Order) -> Result:
@@ -206,12 +207,13 @@ def _read(job: FileCount) -> Segment:
         census = await asyncio.to_thread(
             lambda: count_piece(
                 file,
-                None,
+                first_carry(None, mirror=job.mirror),
                 last=True,
                 on_leaf=packer.on_leaf,
                 sample_stride=job.sample_stride,
                 threads=job.threads,
                 kinds=job.kinds,
+                links_only=job.kinds == ONLY_PACKETS,
             )
         )
         piece = Piece(0, size, census, ()).with_leaves(await packer.finish())

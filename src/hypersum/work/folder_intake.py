@@ -6,7 +6,7 @@ from typing import BinaryIO, TypeVar
 
 from msgspec.structs import replace
 
-from hypersum.capture.census import Kind
+from hypersum.capture.census import ONLY_PACKETS, WITH_TABLE
 from hypersum.capture.sample import Query
 from hypersum.plan.admission import Offer
 from hypersum.plan.ledger import Ledger
@@ -32,7 +32,8 @@ async def take_in(
 ) -> Ack:
     """A pipe's copy doesn't last, so it never takes the place of an earlier reading."""
     offer = partial(index.offer, writers=writers)
-    ack = await admit(segment, _Reading(segment, crew, lasts), offer, separate=separate, insists=insists)
+    pieces, kinds = _Reading(segment, crew, lasts), WITH_TABLE if segment.pieces[0].table else ONLY_PACKETS
+    ack = await admit(segment, pieces, offer, separate=separate, insists=insists, kinds=kinds)
     for day in ack.days if lasts else ():
         await _adopt_beginnings(segment, day, crew, index)
     return ack
@@ -45,8 +46,6 @@ class _Reading:
         self._segment, self._crew, self._lasts = segment, crew, lasts
 
     async def count(self, jobs: Sequence[Recount], prefix: str | None) -> list[Piece | None]:
-        if self._segment.pieces[0].measures:  # A pipe can't be read again later.
-            jobs = [replace(job, kinds=tuple(Kind)) for job in jobs]
         return await self._crew.count(jobs, prefix)
 
     async def identities(self, segment: Segment, index: int, after: Sequence[int]) -> list[bytes]:

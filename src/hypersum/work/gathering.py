@@ -8,7 +8,9 @@ import asyncio
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 
+from hypersum.capture.census import Kind
 from hypersum.errors import Corrupt, InvariantError, Unavailable
+from hypersum.plan.batches import WholeBatch, whole_batches
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import VOID, Receipt
@@ -19,8 +21,8 @@ from hypersum.work.site import all_of
 
 NAMED_CAPTURES = 20
 RECEIPTS_A_TURN = 40  # Each has about 16 pieces.
-# Listing and checking a day's pieces takes as long as counting them. In batches, the three overlap.
-BATCHES, LEAST_BATCH = 6, 400  # The second is in receipts.
+# Listing and checking a day's pieces takes as long as counting them. In runs, the three overlap.
+RUNS, LEAST_RUN = 6, 400  # The second is in receipts.
 
 
 class CapturesMissing(Unavailable):
@@ -47,7 +49,8 @@ class Gathered:
     receipts: list[Receipt]  # Each with what it adds in this round, unless it is left out.
     leaves: list[LeafEntry]
     left_out: tuple[int, ...]  # Receipts' numbers.
-    sources: Sequence[tuple[Recount, Piece]] = ()  # The pieces that the leaves are of.
+    sources: Sequence[tuple[Recount, Piece]] = ()  # The pieces that the leaves are of,
+    batches: Sequence[WholeBatch] = ()  # but for the leaves of these.
 
 
 async def gather(
@@ -81,14 +84,14 @@ async def gather(
     lost, probing = set[int](), bool(suspects) and not salvages
     obstacle = ""  # To a recount, other than copies that are gone or on silent nodes.
     wanted, listing = dict[int, list[tuple[int, int, int]]](), asyncio.Lock()
-    pairs, size = list(receipts.items()), max(LEAST_BATCH, -(-len(receipts) // BATCHES))
-    batches = [pairs[first : first + size] for first in range(0, len(pairs), size)]
+    pairs, size = list(receipts.items()), max(LEAST_RUN, -(-len(receipts) // RUNS))
+    runs = [pairs[first : first + size] for first in range(0, len(pairs), size)]
 
-    async def find_leaves(batch: Sequence[tuple[int, Receipt]]) -> None:
+    async def find_leaves(run: Sequence[tuple[int, Receipt]]) -> None:
         nonlocal obstacle
         jobs = dict[tuple[int, int, int], Recount]()
         async with listing:
-            async for at, receipt in paced(batch, stride=RECEIPTS_A_TURN):
+            async for at, receipt in paced([p for p in run if p[0] not in summed], stride=RECEIPTS_A_TURN):
                 wanted[at] = [(at, *pair) for pair in receipt.segment.added_from(firsts[at])]
                 for key in (key for key in wanted[at] if key not in counted):
                     piece = receipt.segment.counted(*key[1:])
@@ -116,7 +119,12 @@ async def gather(
             firsts, left = _share_out_around(ledger, indexes, lost, day.receipts)
         else:
             firsts, left = ledger.share_out(start, day.receipts, lost, adds_last=True, owed=owed), set()
-        await all_of(map(find_leaves, batches))
+        usable = ((at, one, firsts[at]) for at, one in pairs if at >= day.expired and at not in left)
+        batches = whole_batches(usable, Kind.PACKETS, lambda leaf: not distrusts(leaf))
+        summed = {at for batch in batches for at in batch.places}
+        for at in summed.intersection(wanted):
+            del wanted[at]
+        await all_of(map(find_leaves, runs))
         missing = {
             at
             for at, keys in wanted.items()
@@ -139,10 +147,12 @@ async def gather(
     if missing - ledger.with_appends(gone, day.receipts):  # Those may only be on silent nodes.
         named = [receipts[at] for at in sorted(missing)]
         raise CapturesMissing(named, obstacle, has_expired=min(missing) < day.expired)
+    again = {upload for upload, *_ in recounted}
     added, leaves, sources = dict[int, Receipt](), list[LeafEntry](), list[tuple[Recount, Piece]]()
-    async for at, receipt in paced(receipts.items(), stride=RECEIPTS_A_TURN):
+    async for at, receipt in paced([pair for pair in pairs if pair[0] not in summed], stride=RECEIPTS_A_TURN):
         own = [] if at in missing else [piece for key in wanted[at] if (piece := counted[key])]
-        added[at] = receipt if at in missing else receipt.adding(firsts[at], own)
+        is_as_sent = receipt.segment.upload not in again and _adds_as_sent(receipt, firsts[at])
+        added[at] = receipt if at in missing or is_as_sent else receipt.adding(firsts[at], own)
         new = added[at]
         if (new.first, new.rules) == (receipt.first, receipt.rules) and new.packets != receipt.packets:
             raise InvariantError(
@@ -151,7 +161,17 @@ async def gather(
         leaves += (leaf for piece in own for leaf in piece.leaves)
         sources += zip((Recount(receipt.segment, *key[1:]) for key in wanted[at]), own, strict=False)
     left_out = tuple(at + 1 for at in sorted(missing))
-    return Gathered([added.get(at, VOID) for at in indexes], leaves, left_out, sources)
+    for batch in batches:
+        added.update(zip(batch.places, batch.members, strict=True))
+        leaves += batch.leaves
+    return Gathered([added.get(at, VOID) for at in indexes], leaves, left_out, sources, batches)
+
+
+def _adds_as_sent(receipt: Receipt, first: int) -> bool:
+    """Whether it adds all its pieces, and has their sum already. To join their hours again is slow."""
+    own = receipt.segment
+    is_whole = first == receipt.first == own.first < own.end and not (own.holes or own.trimmed or own.old)
+    return is_whole and (receipt.hours, receipt.rules) == (own.census.hours, own.packed.rules)
 
 
 def _share_out_around(

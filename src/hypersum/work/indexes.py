@@ -4,7 +4,9 @@ Each base has a folder in the cache. A file there is named after some layers of 
 summary without its top lists, a run for each section, and the name of the file with the runs before. So a
 round adds one small file and changes none, and an attempt that is repeated or never committed does no harm.
 
-A round reads a tile whose index is missing or damaged, and that is made again between rounds.
+An index that lacks the last additions, as when another worker's attempt has won, catches up by reading those.
+A round reads a tile that gains much, or whose index is missing or damaged. The index is then made again
+between rounds.
 """
 
 import asyncio
@@ -25,12 +27,13 @@ from xxhash import xxh3_64_intdigest, xxh3_128_hexdigest
 
 from hypersum.errors import Corrupt, DiskFull, HypersumError
 from hypersum.matrix.add import sum_tiles
-from hypersum.matrix.block import Addends, StoredBlock
+from hypersum.matrix.block import BLOCK_CELLS, Addends, StoredBlock
 from hypersum.matrix.cells import Cells, concatenate
 from hypersum.matrix.index import Map, Run, grow, overlay
 from hypersum.matrix.keys import Section
 from hypersum.matrix.summary import Floors, Summary
-from hypersum.paths import is_dir
+from hypersum.matrix.tile import assemble
+from hypersum.paths import exists, is_dir
 from hypersum.plan import records
 from hypersum.plan.manifest import TileEntry
 from hypersum.plan.pages import shortened
@@ -72,6 +75,13 @@ class Growth(NamedTuple):
     new: TileEntry
     blocks: Sequence[StoredBlock]
 
+    def is_large(self, missed: Sequence[Ref] = ()) -> bool:
+        """Whether reading the tile costs less than looking these cells up, and those of `missed` layers."""
+        tile = self.step.old[0]
+        cells = sum(block.cells for block, _ in self.blocks)
+        cells += tile.cells * sum(ref.size for ref in missed) // tile.size
+        return cells > max(BLOCK_CELLS, LARGE_GAIN * tile.cells)
+
 
 class Due(NamedTuple):
     """A tile whose index is to be made or tidied."""
@@ -88,15 +98,24 @@ class Indexes:
         self._cache = cache
         self._due: dict[Path, Due] = {}  # By folder.
         self._paused_at_s = 0.0
-        self._has_work = asyncio.Event()
+        self._has_work, self._unnoted = asyncio.Event(), list[Due]()
 
-    def summary(self, growth: Growth) -> Summary | None:
-        """Extend the index and return the summary of `grow`, or None without a sound index. It blocks."""
-        old, summary = self._path(tile := growth.step.old[0]), None
-        new = old.with_name(_name(growth.new, growth.new.refs))
-        sections = groupby(growth.blocks, lambda stored: stored[0].first[0])
-        # They are decoded from what is stored, so that the round's check covers their encoding.
-        cells = [Addends([list(own)]).sum(tile.lo, tile.hi) for _, own in sections]
+    def missed(self, tile: TileEntry) -> Sequence[Ref]:
+        """Return the last additions of a tile, if it has an index of only the layers before. It blocks."""
+        with suppress(OSError), self._cache.calls:
+            for count in range(len(tile.refs), 0, -1):
+                if exists(self._folder(tile) / _name(tile, tile.refs[:count])):
+                    return tile.refs[count:]
+        return ()
+
+    def summary(self, growth: Growth, missed: Sequence[bytes] = ()) -> Summary | None:
+        """Extend the index and return the summary of `grow`, or None without a sound index. It blocks.
+
+        It is given the cells of the additions that it has `missed`.
+        """
+        folder, summary = self._folder(tile := growth.step.old[0]), None
+        old = folder / _name(tile, tile.refs[: len(tile.refs) - len(missed)])
+        new = folder / _name(growth.new, growth.new.refs)
         with suppress(OSError, Corrupt, DiskFull), self._cache.calls:
             newest = next(chain := _chain(old))
             if old == new:
@@ -105,7 +124,11 @@ class Indexes:
             else:
                 if len(files := [newest, *chain]) > MOST_FILES:
                     files = self._merge(files, least=MOST_FILES // 2)
-                summary, runs = _grown(files, cells, growth.step.floors)
+                # They are decoded from what is stored, so that the round's check covers their encoding.
+                sections = groupby(growth.blocks, lambda stored: stored[0].first[0])
+                cells = (Addends([list(own)]).sum(tile.lo, tile.hi) for _, own in sections)
+                every = _by_section(tile, [*missed, assemble(growth.blocks)]) if missed else cells
+                summary, runs = _grown(files, every, growth.step.floors)
                 self._write(new, old.name, summary, runs)
         return summary
 
@@ -131,6 +154,11 @@ class Indexes:
             if any(one.gain > LARGE_GAIN for one in tiles):
                 self._paused_at_s = monotonic() + PAUSE_S
 
+    def note_soon(self, tiles: Sequence[Due]) -> None:
+        """The same, for an attempt that is being cancelled."""
+        self._unnoted += tiles
+        self._has_work.set()
+
     async def keep_up(self, site: Site, give_way: Callable[[], Awaitable[None]]) -> None:
         """Work between rounds for ever. Rounds without a pause still leave it a fifth of the time."""
         while await self._has_work.wait():
@@ -138,11 +166,13 @@ class Indexes:
             await give_way()
             if not await self.catch_up(site, min(1, 0.01 + (monotonic() - asked_s) / 4)):
                 self._has_work.clear()
-                if self._due:
+                if self._due or self._unnoted:
                     asyncio.get_running_loop().call_later(PAUSE_S / 5, self._has_work.set)
 
     async def catch_up(self, site: Site, most_s: float) -> bool:
         """Do what is due, for about so long at most. Return whether there was anything."""
+        unnoted, self._unnoted = self._unnoted, []
+        await self.note(unnoted, ())
         until_s, is_paused = monotonic() + most_s, monotonic() >= self._paused_at_s
         ready = [folder for folder, due in self._due.items() if is_paused or due.gain <= LARGE_GAIN]
         for folder in takewhile(lambda _: monotonic() < until_s, filter(self._due.__contains__, ready)):
@@ -172,10 +202,14 @@ class Indexes:
         return False
 
     def _make(self, tile: TileEntry, layers: Sequence[bytes]) -> None:
-        sections = groupby(sum_tiles(layers, tile.lo, tile.hi), attrgetter("section"))
-        summary, runs = _grown([], (concatenate(list(chunks)) for _, chunks in sections), NO_LISTS)
-        with self._cache.calls:
-            self._write(self._path(tile), "", summary, runs)
+        """The last addition gets a file of its own, since it may be of an attempt that lost."""
+        files, done = list[_File](), 0
+        for count in sorted({max(1, len(layers) - 1), len(layers)}):
+            summary, runs = _grown(files, _by_section(tile, layers[done:count]), NO_LISTS)
+            path = self._folder(tile) / _name(tile, tile.refs[:count])
+            with self._cache.calls:
+                self._write(path, files[0].path.name if files else "", summary, runs)
+                files, done = [_open(path)], count
         self._tidy(tile)
 
     def _merge(self, files: list[_File], least: int = 0) -> list[_File]:
@@ -212,6 +246,11 @@ class Indexes:
 def _name(tile: TileEntry, layers: Sequence[Ref]) -> str:
     places = [(ref.blob, ref.offset, ref.size) for ref in layers]
     return xxh3_128_hexdigest(records.encode((FORMAT_VERSION, tile.lo, tile.hi, places)))
+
+
+def _by_section(tile: TileEntry, layers: Sequence[bytes]) -> Iterator[Cells]:
+    sections = groupby(sum_tiles(layers, tile.lo, tile.hi), attrgetter("section"))
+    return (concatenate(list(chunks)) for _, chunks in sections)
 
 
 def _grown(

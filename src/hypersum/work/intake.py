@@ -4,13 +4,14 @@ from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
+from hypersum.capture.census import WITH_TABLE, Kind
 from hypersum.capture.old_digest import read_head
 from hypersum.errors import Refused, Unavailable
 from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.receipt import Ack, Segment
 from hypersum.plan.stored import CAPTURES
 from hypersum.plan.suspicion import Findings
-from hypersum.work.comparing import compare
+from hypersum.work.comparing import compare, identity_after
 from hypersum.work.pieces import Pieces, Recount
 from hypersum.work.proving import examine
 from hypersum.work.site import all_of
@@ -25,6 +26,7 @@ async def admit(
     restored: bool = False,
     separate: bool = False,
     insists: bool = False,
+    kinds: tuple[Kind, ...] = WITH_TABLE,
 ) -> Ack:
     """Offer a segment, and find out whatever its days ask, until they have taken it.
 
@@ -32,6 +34,7 @@ async def admit(
     One that is `restored` has been acknowledged already, in a history that a restore joins with this one.
     One whose sender says that it is a `separate` observation isn't taken for a copy or a merge.
     A caller that can try again later `insists` on reading each file that it may be a copy of.
+    A piece that is counted again with a skip gets leaves of these `kinds`.
     """
     if segment.census.misread_form and not restored:
         raise Refused(f"offset 0: it is {segment.census.misread_form}")
@@ -39,7 +42,13 @@ async def admit(
     unreadable: object = None
     segment = segment if restored else replace(segment, separate=separate)
     lost = Unavailable("the upload has lost some of its pieces: send it again")
-    while not (verdict := await offer(Offer(segment, whole, old_head, restored, separate, findings))).ack:
+    identities = dict[int, bytes]()
+    while True:
+        verdict = await offer(Offer(segment, whole, old_head, restored, separate, findings, (), identities))
+        if verdict.ack:
+            return verdict.ack
+        if count := verdict.wants_identity:
+            identities = identities | {count: await identity_after(pieces, segment, count)}
         if verdict.wants_old_head:
             old_head = await pieces.read(segment, read_head)
         found = await all_of(map(pieces.is_whole, verdict.equals))
@@ -58,11 +67,11 @@ async def admit(
         if verdict.suspicion:
             findings = await examine(pieces, segment, verdict.suspicion, findings, insists=insists)
         jobs = [
-            Recount(replace(segment, holes=holes), index, skip) for index, skip, holes in verdict.recounts
+            Recount(replace(segment, holes=holes), index, skip, kinds)
+            for index, skip, holes in verdict.recounts
         ]
-        trimmed = await pieces.count(jobs, f"{CAPTURES}/{segment.upload}") if jobs else []
+        trimmed = await pieces.count(jobs, f"{CAPTURES}/{segment.owner}") if jobs else []
         if None in trimmed:
             raise lost
         comparisons, recounted = (*segment.comparisons, *facts), (*segment.trimmed, *filter(None, trimmed))
         segment = replace(segment, comparisons=comparisons, trimmed=recounted)
-    return verdict.ack

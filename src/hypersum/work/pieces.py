@@ -11,6 +11,7 @@ from hypersum.capture.sample import Query
 from hypersum.errors import Unavailable
 from hypersum.plan.receipt import Parent, Recount, Segment
 from hypersum.plan.stored import LeafEntry, Piece, Ref
+from hypersum.store.blob_names import TABLE_LEAVES
 
 __all__ = ["Packer", "Pieces", "Recount", "Uncounted", "first_carry", "sums_before"]
 
@@ -19,12 +20,14 @@ T = TypeVar("T")
 PACK_BYTES = 16 * 2**20  # Leaves share blobs of about this size, which bounds memory and fsyncs.
 
 
-def first_carry(parent: Parent | None, taken_under: int = COUNTING_RULE) -> bytes | None:
-    """A stored capture is read by the rule that it was `taken_under`, which its census names."""
+def first_carry(
+    parent: Parent | None, taken_under: int = COUNTING_RULE, mirror: bool = False
+) -> bytes | None:
+    """A stored capture is read by the rule that it was `taken_under` and the `mirror` of its census."""
     if parent is None:
-        return beginning(taken_under)
+        return beginning(taken_under, mirror)
     ends = {"packets": parent.packets, "latest_s": parent.latest_s, "taken_under": taken_under}
-    return resumed(identity=parent.identity, framing=parent.framing, **ends)
+    return resumed(identity=parent.identity, framing=parent.framing, mirror=mirror, **ends)
 
 
 class Uncounted(Unavailable):
@@ -91,19 +94,20 @@ class Packer:
 
     async def _store(self) -> None:
         leaves, self._waiting = self._waiting, []
-        for of_packets in True, False:  # A folder keeps only those for good.
-            if own := [leaf for leaf in leaves if (leaf.kind is Kind.PACKETS) == of_packets]:
-                await self._store_together(own)
+        for kind, part in (Kind.PACKETS, "leaves"), (Kind.TABLE, TABLE_LEAVES):  # Each has a life of its own.
+            if own := [leaf for leaf in leaves if leaf.kind is kind]:
+                await self._store_together(part, own)
 
-    async def _store_together(self, leaves: Sequence[Leaf]) -> None:
-        blob, offset = f"{self._prefix}.leaves-{os.urandom(6).hex()}", 0
+    async def _store_together(self, part: str, leaves: Sequence[Leaf]) -> None:
+        blob, offset = f"{self._prefix}.{part}-{os.urandom(6).hex()}", 0
         pack = await self._save(blob, b"".join(leaf.data for leaf in leaves))
         for leaf in leaves:
             ref = Ref(pack.blob, pack.holders, offset, len(leaf.data))
             self._entries.append(LeafEntry(leaf.epoch_hour, ref, leaf.cells, leaf.samples, leaf.kind))
             offset += ref.size
 
-    async def finish(self) -> tuple[LeafEntry, ...]:
+    async def finish(self, more: Sequence[Leaf] = ()) -> tuple[LeafEntry, ...]:
+        self._waiting += more
         if self._waiting:
             await self._store()
         return tuple(self._entries)

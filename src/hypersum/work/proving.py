@@ -44,7 +44,8 @@ async def examine(
                 raise _copy_refusal(segment, source, copy.lost_days, is_excused=suspicion.is_excused)
             known = replace(known, compared=frozenset(one.segment.upload for one in copy.holders))
         for test in await reader.with_marks_in_upload(suspicion.merges):
-            if not test.is_kept or await reader.holders_of_all(test.portions, test.hours, [reader.own]):
+            searched = [reader.own_from(test.first)]
+            if not test.is_kept or await reader.holders_of_all(test.portions, test.hours, searched):
                 raise _merge_refusal(test.portions[0].segment)
     except _Gone as gone:
         if insists:
@@ -80,11 +81,15 @@ class _Gone(Exception):
 
 
 class _Reader:
-    """Asks the pieces of an upload, its `own`, and of counted captures."""
+    """Asks the pieces of an upload and of counted captures."""
 
     def __init__(self, pieces: Pieces, upload: Segment) -> None:
-        whole: Ranges = {number_of(day): ((upload.first, upload.end),) for day in upload.days}
-        self._pieces, self.own, self.gone = pieces, Portion(upload, whole), set[str]()
+        self._pieces, self._own, self.gone = pieces, upload, set[str]()
+
+    def own_from(self, first: int) -> Portion:
+        """Return the upload's records from one on."""
+        ranges: Ranges = {number_of(day): ((first, self._own.end),) for day in self._own.days}
+        return Portion(self._own, ranges)
 
     async def _ask(self, jobs: Sequence[tuple[Portion, int]], query: Query) -> list[bytes]:
         errors = list[Exception]()
@@ -95,7 +100,7 @@ class _Reader:
                     portion.segment, index, replace(query, ranges=portion.ranges)
                 )
             except (NotFound, Refused) as error:  # This release may refuse a file that format 1 took.
-                if portion.segment is self.own.segment:
+                if portion.segment is self._own:
                     raise
                 self.gone.add(portion.segment.upload)
                 errors.append(error)
@@ -116,9 +121,12 @@ class _Reader:
         return bool(await self._marks([p for p in test.holders if p.segment.upload in test.unread], [scout]))
 
     async def with_marks_in_upload(self, tests: Sequence[MergeTest]) -> list[MergeTest]:
-        """Return those whose marks it all has. Each of its pieces is read once at most."""
-        found = await self._marks([self.own], [mark for one in tests for mark in read_marks(one.marks)])
-        return [one for one in tests if Counter(mark.record for mark in read_marks(one.marks)) <= found]
+        """Return those whose marks it all has. The tests that search the same records share a reading."""
+        found = dict[int, Counter[object]]()
+        for first in sorted({one.first for one in tests}):
+            marks = [mark for one in tests if one.first == first for mark in read_marks(one.marks)]
+            found[first] = await self._marks([self.own_from(first)], marks)
+        return [one for one in tests if Counter(m.record for m in read_marks(one.marks)) <= found[one.first]]
 
     async def holders_of_all(
         self, inner: Sequence[Portion], hours: Sequence[HourCount], outer: Sequence[Portion]

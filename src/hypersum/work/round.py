@@ -8,7 +8,7 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from itertools import chain, count, pairwise
+from itertools import chain, count
 
 from msgspec import structs
 
@@ -29,18 +29,21 @@ from hypersum.plan.manifest import (
     Period,
     ReceiptList,
     TapHours,
+    Totals,
 )
 from hypersum.plan.pages import BandSummary, band_page, shortened
 from hypersum.plan.receipt import VOID, Receipt
+from hypersum.plan.retracted import Retracted
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.stored import LeafEntry, Ref
+from hypersum.store.index import read_list
 from hypersum.work.gathering import Gathered
+from hypersum.work.lists import write_lists
 from hypersum.work.pages import read_manifest, read_tiles, save_parts
 from hypersum.work.site import Site, all_of
 
-LIST_RECEIPTS = 256  # Shorter lists are joined, and a round writes no more old receipts than this again.
-LISTS_AT_ONCE = 4
+TRACED_S = 0.7
 CALL_S = 0.002  # About what it takes to encode a band and send it.
 
 
@@ -55,13 +58,14 @@ class Contents:
     rules: tuple[int, ...] = ()
     left_out: tuple[int, ...] = ()
     coverage: Coverage | None = None  # Only a round has it: one that starts from the store works it out.
-    reach: Mapping[int, int] = field(default_factory=dict)  # As in `Manifest`.
+    tap_names: tuple[str, ...] = ()  # Only a table has these two.
+    thinned: Mapping[str, Totals] = field(default_factory=dict)
 
     def parts(self) -> list[Part]:
         """Return every record that its manifest names."""
         return [
             *(part for one in self.periods.values() for part in one.parts()),
-            *(r.part for r in self.lists),
+            *(part for run in self.lists for part in run.parts),
         ]
 
 
@@ -75,41 +79,8 @@ async def read_contents(site: Site, root: Part) -> Contents:
 
     found = await read_manifest(site, root)
     periods = dict(zip(found.periods, await all_of(map(with_bands, found.periods.values())), strict=True))
-    return Contents(found.cutoff, periods, found.lists, found.taps, found.rules, found.left_out)
-
-
-async def write_lists(
-    site: Site,
-    prefix: str,
-    lists: Sequence[ReceiptList],
-    earlier: Sequence[Receipt],
-    new: Sequence[Receipt],
-    compactions: Sequence[Compaction] = (),
-) -> tuple[ReceiptList, ...]:
-    """Store the new receipts, with those of the last lists if they are few or a compaction changes them."""
-    lists, kept = list(lists), (listed := sum(run.count for run in lists))
-    changed = min((one.indexes[0] for one in compactions), default=kept)
-    while lists and (
-        kept > changed
-        or lists[-1].count <= min(2 * ((again := listed - kept) + len(new)), LIST_RECEIPTS - again)
-    ):
-        kept -= lists.pop().count
-    receipts = [*earlier[kept:listed], *new]
-    for one in compactions:
-        for index in one.indexes:
-            receipts[index - kept] = one.receipt if index == one.indexes[-1] else VOID
-    # The next compaction writes a list again until none of its appends is left, so those are kept short.
-    step = LIST_RECEIPTS if compactions else 8 * LIST_RECEIPTS
-    cuts = [at for at, receipt in enumerate(receipts) if receipt is not VOID][step::step]
-    runs = [receipts[lo:hi] for lo, hi in pairwise([0, *cuts, len(receipts)]) if lo < hi]
-
-    async def write(number: int, run: list[Receipt]) -> ReceiptList:
-        [part] = await save_parts(site, f"{prefix}.receipts-{number}", [records.encode_receipts(run)])
-        return ReceiptList(part, len(run))
-
-    for first in range(0, len(runs), LISTS_AT_ONCE):
-        lists += await all_of(write(*job) for job in enumerate(runs[first : first + LISTS_AT_ONCE], first))
-    return tuple(lists)
+    contents = Contents(found.cutoff, periods, found.lists, found.taps, found.rules, found.left_out)
+    return replace(contents, tap_names=found.tap_names, thinned=found.thinned)
 
 
 class Round:
@@ -129,6 +100,14 @@ class Round:
     @property
     def timeline(self) -> dict[str, float]:
         return dict(sorted(self._timeline.items(), key=lambda step: step[1]))
+
+    @property
+    def trace(self) -> dict[str, object]:
+        """Return where the time went, for the log, if the round was slow."""
+        if self._clock() - self.started_s < TRACED_S:
+            return {}
+        bands = [(band.attempts, band.slowest, *map(structs.astuple, band.levels)) for band in self.bands]
+        return {"timeline": self.timeline, "trace": bands}
 
     def note(self, step: str) -> float:
         self._timeline[step] = round(self._clock() - self.started_s, 3)
@@ -154,7 +133,7 @@ class Round:
         numbered = dict(zip(chain(base.left_out, count(base.cutoff + 1)), new.receipts, strict=False))
         self.listed, kept = new.receipts, base.lists
         if base.left_out:  # The receipts that a salvage left out take their places, so all are listed again.
-            runs = await all_of(self.site.part(run.part) for run in base.lists)
+            runs = await all_of(read_list(self.site.part, run) for run in base.lists)
             before = (receipt for data in runs for receipt in records.each_listed(data))
             self.listed, kept = list((dict(enumerate(before, 1)) | numbered).values()), ()
         recredited: list[Receipt] = []
@@ -239,7 +218,7 @@ class Round:
                 self._timeline[f"level {number}"] = max(self._timeline.get(f"level {number}", 0), ended_s)
         self.note("added")
         changed = sorted({period for band in results for period in band.stored})
-        joined = {n: self._joined([band for band in results if n in band.stored], n) for n in changed}
+        joined = {n: self.joined([band for band in results if n in band.stored], n) for n in changed}
         return dict(sorted({**old, **joined}.items()))
 
     async def _recut(self, plan: Plan) -> tuple[bytes, ...]:
@@ -249,7 +228,8 @@ class Round:
             raise InputLost(plan.day_pages[0].tiles.ref) from error
         return await self.site.compute(lambda: plan.new_starts(tiles))
 
-    def _joined(self, bands: Sequence[BandResult], period: int) -> Period:
+    def joined(self, bands: Sequence[BandResult], period: int) -> Period:
+        """Return a period of these bands' pages. Its summary is stored by `write`."""
         summary = shortened(merge(band.pages[period].summary for band in bands), SHORT_TOP)
         data = records.pack(BandSummary(summary))
         ref = Ref(self.manifest_blob, (), sum(map(len, self._summaries)), len(data))
@@ -265,6 +245,7 @@ class Round:
         unsigned_taps: Sequence[str] = (),
         signed_off: Sequence[str] = (),
         silent_taps: Sequence[str] = (),
+        retracted: Sequence[Retracted] = (),
         now_s: float | None = None,
     ) -> tuple[Snapshot, Contents]:
         """Store the manifest, and return what the day's pointer should become."""
@@ -281,11 +262,13 @@ class Round:
             timeline=self.timeline,
             signed_off=tuple(signed_off),
             silent_taps=tuple(silent_taps),
+            retracted=tuple(retracted),
             rules=contents.rules,
             crowds=dict(contents.coverage.crowds) if contents.coverage else {},
             left_out=contents.left_out,
             gaps=dict(contents.coverage.gaps) if contents.coverage else None,
-            reach=dict(contents.reach),
+            tap_names=contents.tap_names,
+            thinned=dict(contents.thinned),
             drops=dict(contents.coverage.remarks.drops) if contents.coverage else {},
             merged=dict(contents.coverage.remarks.merged) if contents.coverage else {},
         )

@@ -5,9 +5,9 @@ import shlex
 
 from typer.testing import CliRunner
 
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.build import build
 from hypersum.cli.common import EMPTY_AND_INCOMPLETE
 from hypersum.cli.main import make_app

@@ -7,10 +7,10 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
-from hypersum.analysis.requests import run_job
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.sites import Here
-from hypersum.analysis.view import View
+from hypersum.analysis.jobs.requests import run_job
+from hypersum.analysis.reader.sites import Here
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from hypersum.errors import Unavailable
 from hypersum.matrix.add import summarize_sum
 from hypersum.plan import pages, records
@@ -23,6 +23,8 @@ DAY, SCANNER = "2027-01-04", "0.0.0.77"
 
 class Fleet(Memory):
     """Many nodes in one process, which send each other encoded jobs. A day has a band for each team."""
+
+    is_cluster = True
 
     def __init__(self, nodes, tile_cells):
         super().__init__(tile_cells)

@@ -4,11 +4,11 @@ from ipaddress import IPv4Address
 
 import numpy as np
 
-from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.search import hunt
 from hypersum.analysis.hunt.site import Site
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.selection import Selection
 from hypersum.periods import HOURS
 from tests.analysis import lifelike
 from tests.analysis.stores import Memory, ipv4_cells

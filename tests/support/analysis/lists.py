@@ -1,6 +1,6 @@
 """Saving and reading lists of addresses."""
 
-from hypersum.analysis.addresses import Addresses
+from hypersum.analysis.shared.addresses import Addresses
 
 
 def short(value):

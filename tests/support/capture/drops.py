@@ -1,8 +1,8 @@
 """Captures that state drops, and what a reader is told of them."""
 
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.store import open_source
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
 from tests.capture import forms
 
 US = 10**6

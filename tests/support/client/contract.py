@@ -12,6 +12,11 @@ def shared(one, other):
     return same if same >= min(SHARED_START, len(one), len(other)) else 0
 
 
+def after(file, records):
+    """Return the records that may be a merge of a file: all, or if they begin with it, the rest."""
+    return records[len(file) :] if file == records[: len(file)] else records
+
+
 def times(records):
     """Return them without strays, and then those of each stray run."""
     hours = Counter(at // HOUR_US for at, _ in records)
@@ -54,7 +59,7 @@ class Contract:
         sharing = [(part, file) for part, file in compared if new.keys() & part and cross(own, part)]
         if sharing and new <= Counter(chain(*(part for part, _ in compared))):
             return "copy"
-        if any(Counter(part) <= Counter(records) and file != records[: len(file)] for part, file in sharing):
+        if any(Counter(part) <= Counter(after(file, records)) for part, file in sharing):
             return "merge"
         self.files.append(records)
         self.parts += [(tap, own, records)] * bool(own)

@@ -8,7 +8,7 @@ import pytest
 from hypersum.client.cluster import Cluster
 from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.protocol import api
-from hypersum.tap import follow
+from hypersum.tap import confirming, follow
 from hypersum.tap.sender import Sender
 from hypersum.tap.state import state_folder
 from hypersum.tap.watch import Watcher
@@ -31,12 +31,27 @@ class Link(Cluster):
         if self.before:
             raise self.before
         ack = super().upload(tap, name, body, **options)
-        if body != follow.NO_RECORDS:  # That only asks for a confirmation.
+        if body != confirming.NO_RECORDS:  # That only asks for a confirmation.
             self.sent.append((name, options["parent"].packets if options.get("parent") else 0, ack.packets))
         if failure := self.after:
             self.after = None
             raise failure
         return ack
+
+    def upload_appends(self, tap, appends, *others, **options):
+        if self.before:
+            raise self.before
+        acks = super().upload_appends(tap, appends, *others, **options)
+        pairs = (
+            (one, ack)
+            for one, ack in zip(appends, acks, strict=True)
+            if ack and one.data != confirming.NO_RECORDS
+        )
+        self.sent += ((one.name, one.parent.packets if one.parent else 0, ack.packets) for one, ack in pairs)
+        if failure := self.after:
+            self.after = None
+            raise failure
+        return acks
 
     def call(self, call, **options):
         if isinstance(call, api.SignOff):

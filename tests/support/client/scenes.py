@@ -154,6 +154,13 @@ def merged(scene: Scene, files: list[File]) -> list[File]:
     return [File("merged.pcap", sorted(every, key=lambda one: one[0]) if scene.rng.random() < 0.8 else every)]
 
 
+def joined_to_merge(scene: Scene, files: list[File]) -> list[File]:
+    """As `mergecap -a` of a file and of a merge that has it, with packets that are in no other file."""
+    first = files[0].records
+    more = File("", [(at + 1, one) for at, one in first])
+    return [File("joined.pcap", first + merged(scene, [files[0], more])[0].records)]
+
+
 def sliced(scene: Scene, files: list[File]) -> list[File]:
     rng, own = scene.rng, max(files, key=lambda file: len(file.records)).records
     size = rng.choice([20, len(own) // 2, len(own) // 2, len(own) * 3 // 4])
@@ -196,6 +203,7 @@ FAMILIES: dict[str, tuple[Callable[[Scene], Case], dict[str, bool]]] = {
     "interfaces": (interfaces, {}),
     "copy-merge": (copied(merged), {}),
     "copy-merge-of-threads": (copied(merged, threads), {}),
+    "copy-joined-to-its-merge": (copied(joined_to_merge), {}),
     "copy-slice": (copied(sliced), {}),
     "copy-filter": (copied(filtered), {}),
     "copy-other-tap": (copied(elsewhere), {}),

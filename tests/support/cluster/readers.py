@@ -11,8 +11,10 @@ from pathlib import Path
 
 import numpy as np
 
-from hypersum.analysis.reductions import Take
-from hypersum.analysis.scan import Recipe, Scan, Scans, section_end
+from hypersum.analysis.jobs.key_spans import section_end
+from hypersum.analysis.jobs.reductions import Take
+from hypersum.analysis.jobs.scan import Recipe, Scan
+from hypersum.analysis.jobs.scanning import Scans
 from hypersum.client.cluster import Cluster
 from hypersum.deploy import local
 from hypersum.deploy.local_processes import HOST, spawn

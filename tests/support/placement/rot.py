@@ -6,7 +6,7 @@ from tests.support.placement.room import DAY
 
 
 async def rot_a_tile(site, matrix, name=DAY):
-    """Flip a bit in every copy of one. Matrix 0 is that of packets, and then come bytes and services."""
+    """Flip a bit in every copy of one. Matrix 0 is that of packets, and 1 is the table."""
     day = (await site.coordinator()).host.node.election.coordinator.index.day(name)
     owner = owner_of(day.newest.roots[matrix].ref.blob)
     tile = min(name for name in sound_copies(site.running) if f"{owner}.tile" in name)

@@ -19,11 +19,11 @@ from hypersum.protocol.witness import Lineage, Witness
 from hypersum.store.blob_names import new_owner
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits, decode_head
-from hypersum.store.index import DayIndex
+from hypersum.store.index import DayIndex, read_list
 from hypersum.store.journal import Batch, Journal
 from hypersum.work.gathering import CapturesMissing, gather
 from hypersum.work.intake import admit
-from hypersum.work.round import write_lists
+from hypersum.work.lists import write_lists
 from tests.records.model import DAYS, MemoryCatalog, MemoryPieces, oracle, packets_of, parent_after
 
 
@@ -142,18 +142,26 @@ class World:
         except Unavailable:
             self.cells[number] = cells_before
             return
+        self.add_table(name)
         self.lists[number] = lists
         self.compacted |= {member.identity for member in members} - {
             one.receipt.segment.identity for one in compactions
         }
         self.pieces.deleted |= {member.upload for member in members}
-        listed = [receipt for run in lists for receipt in records.each_listed(await self.read(run.part))]
+        listed = [
+            receipt for run in lists for receipt in records.each_listed(await read_list(self.read, run))
+        ]
         assert sum(receipt.packets for receipt in listed) == self.cells[number].total()
         assert self.index.day(name).packets == sum(receipt.packets for receipt in ledger.receipts)
         assert (
             self.index.day(name).packets == oracle(self.truth[number], number).total()
             or self.index.day(name).is_behind
         )
+
+    def add_table(self, name):
+        """Record a step that brings the day's table up to its links, without which nothing is compacted."""
+        day = self.index.day(name)
+        self.index.put(day.with_table(day, replace(day.next_table, cutoff=day.included)))
 
     async def expire(self):
         day = self.index.day(self.random.choice(DAYS))

@@ -21,7 +21,7 @@ async def started(**settings):
 
 
 def failing_rounds():
-    return patch.object(Runner, "_lead", side_effect=Unavailable("no lead answers"))
+    return patch.object(Runner, "lead", side_effect=Unavailable("no lead answers"))
 
 
 async def lose(cluster, part):

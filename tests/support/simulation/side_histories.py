@@ -35,6 +35,7 @@ class Fork:
 
     def __init__(self, cluster):
         self.cluster, self.old, self.new = cluster, cluster.members[:5], cluster.members[5:]
+        self.go_back = None  # Until the histories have parted.
 
     async def true_history(self, shared=(), *calls):
         """The `shared` files are first published without the four, so that both histories can read them."""

@@ -17,7 +17,6 @@ from typing import TYPE_CHECKING, Any, ClassVar, Generic, Self, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.algebra import keys as notation
 from hypersum.analysis.algebra.keys import Keys
 from hypersum.analysis.algebra.operators import Elementwise, Operator, Rolled
@@ -38,10 +37,11 @@ from hypersum.analysis.algebra.terms import (
 from hypersum.analysis.export import text
 from hypersum.analysis.export.provenance import CAVEATS_KEY
 from hypersum.analysis.export.workers import batches
-from hypersum.analysis.records import extra
-from hypersum.analysis.rows import column_of, row_of
-from hypersum.analysis.selection import Lengths, Rollup, parse_lengths
-from hypersum.analysis.times import hours_text
+from hypersum.analysis.reader.records import extra
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.rows import column_of, row_of
+from hypersum.analysis.shared.selection import Lengths, Rollup, parse_lengths
+from hypersum.analysis.shared.times import hours_text
 from hypersum.errors import HypersumError
 from hypersum.forks import Public
 from hypersum.matrix.cells import Cells

@@ -8,18 +8,18 @@ from typing import TYPE_CHECKING, Any, Literal, Self, overload
 import numpy as np
 from msgspec import structs
 
-from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.algebra.array import Array, Mismatch, Number
 from hypersum.analysis.algebra.keys import Key, Keys
 from hypersum.analysis.algebra.operators import Elementwise, RowFold
 from hypersum.analysis.algebra.product import Product
 from hypersum.analysis.algebra.terms import Stored, Term, fitted, values
+from hypersum.analysis.jobs.reductions import Histogram
 from hypersum.analysis.query import distributions, stats, top
 from hypersum.analysis.query.distributions import Distribution
-from hypersum.analysis.records import Records, extra
-from hypersum.analysis.reductions import Histogram
-from hypersum.analysis.selection import Filter, Rollup
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.records import Records, extra
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.selection import Filter, Rollup
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section, reason_text
 
@@ -215,14 +215,13 @@ class Assoc(Array["Assoc", tuple[str, str]]):
     def min(self, axis: Axis | None = None) -> Any:
         return self._extreme(np.minimum) if axis is None else self._fold(axis, np.minimum)
 
-    def top(self, by: top.Measure | top.ByteMeasure, n: int = 20) -> Records[Any]:
+    def top(self, by: top.Measure | top.ColumnMeasure, n: int = 20) -> Records[Any]:
         """Rank rows, columns or cells. The measures that name packets add up the values."""
         if view := self._packets():
             return Records(top.top(view, by, n), top.Link if "link" in by else top.Ranked, self.caveats)
-        if by in top.IN_BYTES:
-            raise HypersumError(
-                f"only a day has {by}: compute from day.bytes, and rank by {top.IN_BYTES[by]}"
-            )
+        if by in top.IN_COLUMNS:
+            column, measure = top.IN_COLUMNS[by]
+            raise HypersumError(f"only a day has {by}: compute from day.{column}, and rank by {measure}")
         if top.check_measure(by) == "links":
             return Records(
                 (top.Link(*key, n) for key, n in self.largest(top.check_length(n))), top.Link, self.caveats

@@ -20,32 +20,35 @@ from hypersum.analysis.algebra.array import OBJECT_COST
 from hypersum.analysis.algebra.assoc import Assoc
 from hypersum.analysis.algebra.keys import Keys, listed, written
 from hypersum.analysis.algebra.terms import Stored, Term, check_size
+from hypersum.analysis.export.table import Minutes, Table
 from hypersum.analysis.hunt import search as hunt
 from hypersum.analysis.hunt.findings import Finding
 from hypersum.analysis.hunt.site import Known, Site
 from hypersum.analysis.kept.conditions import Conditions, Items
-from hypersum.analysis.kept.drill import drill, parse_fields
-from hypersum.analysis.kept.groups import Sort
+from hypersum.analysis.kept.drill import as_rows, drill, parse_fields
 from hypersum.analysis.kept.windows import Window, parse_sizes, windows
 from hypersum.analysis.query import host
+from hypersum.analysis.query.breakdown import Sort
 from hypersum.analysis.query.contacts import MAX_PEERS, Contact, contacts
 from hypersum.analysis.query.groups import Grouped
+from hypersum.analysis.query.minutes import minutes, names_of
 from hypersum.analysis.query.seen import Sighting, seen
 from hypersum.analysis.query.series import Point, series
 from hypersum.analysis.query.stats import Stats
 from hypersum.analysis.query.top import Link, Measure, Ranked
-from hypersum.analysis.records import Records, frame
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.services import parse_service
-from hypersum.analysis.store import open_source
-from hypersum.analysis.times import days_text, parse_hours
-from hypersum.analysis.view import Each, View
+from hypersum.analysis.reader.records import Records, counted, counting, frame
+from hypersum.analysis.reader.store import open_source
+from hypersum.analysis.reader.view import Each, View
+from hypersum.analysis.shared.selection import Selection
+from hypersum.analysis.shared.services import parse_service
+from hypersum.analysis.shared.times import days_text, parse_hours
 from hypersum.errors import HypersumError
 from hypersum.forks import Public
 from hypersum.plan.manifest import DayInfo, Manifest
 
 if TYPE_CHECKING:
     from hypersum.archive.runs import Outcome
+    from hypersum.retracting import Retraction
 
 File = str | PathLike[str]
 Days = str | date | DayInfo
@@ -86,13 +89,23 @@ class Day(Assoc):
         return Day(self._view.where(hours=kept), self._max_cells)
 
     def tap(self, *names: str) -> "Day":
-        """Keep the packets of these taps, while their captures are kept."""
+        """Keep the packets of these taps."""
         return Day(self._view.of_taps(names), self._max_cells)
 
     @property
     def bytes(self) -> "Day":
         """The same cells with their wire bytes. It waits while a cluster is still counting those."""
-        return Day(self._view.in_bytes(), self._max_cells)
+        return Day(self._view.counting("bytes"), self._max_cells)
+
+    @property
+    def opens(self) -> "Day":
+        """The same for the packets that open a connection: a SYN without ACK, or an echo request."""
+        return Day(self._view.counting("opens"), self._max_cells)
+
+    @property
+    def accepts(self) -> "Day":
+        """The same for the packets that accept one: a SYN with ACK, or an echo reply."""
+        return Day(self._view.counting("accepts"), self._max_cells)
 
     def service(self, name: str) -> "Day":
         """Keep one service, such as `tcp/445` or `icmp`."""
@@ -105,21 +118,21 @@ class Day(Assoc):
         return Records(windows(self._view, parse_sizes(sizes), degrees=degrees), Window, self.caveats)
 
     def host(self, address: str, *, each: Each = "hour") -> host.Host:
-        return host.host(self._in_packets("host"), str(address), each=each)
+        return host.host(self._view, str(address), each=each)
 
     def new(self, since: str | date) -> "Day":
         """Keep the links that the time before lacks: `"30d"`, `"48h"`, or all from a day on."""
         return Day(self._view.new_since(str(since)), self._max_cells)._announced()
 
-    def series(self, each: Each = "hour") -> Records[Point]:
+    def series(self, each: Each = "hour") -> Records[Any]:
         """Return the totals of every hour or day, also of those with no packet."""
-        return Records(series(self._in_packets("series"), each), Point, self.caveats)
+        return self._records(series(self._view, each), Point)
 
     def seen(self, keys: Keys, *, links: bool = False, n: int = MAX_PEERS) -> Records[Any]:
         """Say when each of these was at either end of a packet, or with `links` with whom, as `seen` does."""
-        asked: Any = self._in_packets("seen"), listed(keys), ("src", "dst")
+        asked: Any = self._view, listed(keys), ("src", "dst")
         batches = contacts(*asked, most_peers=index(n)) if links else seen(*asked, unseen=False)  # type: ignore[misc]
-        return Records(chain.from_iterable(batches), Contact if links else Sighting, self.caveats)
+        return self._records(chain.from_iterable(batches), Contact if links else Sighting)
 
     def group(
         self, both: File | None = None, *, src: File | None = None, dst: File | None = None
@@ -131,10 +144,9 @@ class Day(Assoc):
             )
         return ByGroup(Grouped.of(self._view, *files), self._max_cells, self._term.unit)
 
-    def _in_packets(self, method: str) -> View:
-        if self._view.selection.of_bytes:
-            raise HypersumError(f"{method} reports packets: ask the day itself, or use .bytes.hour(N).sum()")
-        return self._view
+    def _records(self, rows: Iterable[Any], kind: type) -> Records[Any]:
+        column = self._view.selection.column
+        return Records(counted(rows, column), counting(kind, column), self.caveats)
 
     def _announced(self) -> Self:
         overlaps = (note.text for note in self._view.notes() if note.kind == "overlap")
@@ -146,16 +158,16 @@ class Day(Assoc):
         self,
         by: str | Iterable[str],
         *,
-        sort: Sort = "packets",
+        sort: Sort | None = None,
         n: int | None = None,
         proto: Items = None,
         port: Items = None,
         start: str | datetime | None = None,
         end: str | datetime | None = None,
     ) -> Records[dict[str, Any]]:
-        """Count the kept captures again by these fields, as `hypersum drill` does."""
-        if sort not in get_args(Sort):
-            raise HypersumError(f"sort={sort!r}: sort by 'packets' or by 'bytes'")
+        """Add the packets up by these fields, as `hypersum drill` does."""
+        if sort not in (None, *get_args(Sort)):
+            raise HypersumError(f"sort={sort!r}: sort by {', '.join(get_args(Sort))}")
         conditions = Conditions.parse(self._view.asked.days, proto=proto, port=port, start=start, end=end)
         with drill(self._view, parse_fields(by), conditions, sort, n and index(n)) as found:
             if min(found.count, n or found.count) > (most := self._max_cells // _CELLS_A_ROW):
@@ -163,6 +175,39 @@ class Day(Assoc):
                     f"{found.count:,} rows are over the limit of {most:,}: give n, or max_cells"
                 )
             return Records(found.rows, None, self.caveats)
+
+    def minutes(
+        self,
+        by: str | Iterable[str] = (),
+        *,
+        sort: Sort = "time",
+        n: int | None = None,
+        start: str | datetime | None = None,
+        end: str | datetime | None = None,
+    ) -> Records[dict[str, Any]]:
+        """Return each minute's four sums, in all or by `tap` and `dst`, as `hypersum minutes` does."""
+        by, lacks, most = names_of(by), list[str](), self._max_cells // _CELLS_A_ROW
+        conditions = Conditions.parse(self._view.asked.days, start=start, end=end)
+        batches = minutes(self._view, by, conditions, lacks.append, sort, n and index(n))
+        rows = list(islice(chain.from_iterable(map(as_rows, batches)), most + 1))
+        if len(rows) > most:
+            raise HypersumError(f"the minutes are over the limit of {most:,} rows: give n, or max_cells")
+        for lack in lacks:
+            warnings.warn(lack, stacklevel=2)
+        return Records(rows, by, [*self.caveats, *lacks])
+
+    def table(self, *, minutes: Minutes | None = None, anonymize: File | None = None) -> Table:
+        """Return its rows with every column, or its `minutes` by tap or by dst, as an Arrow stream.
+
+        `anonymize` is the file of a key, as for `hypersum export`. Warns of each day that lacks a column.
+        """
+        from hypersum.analysis.export.anonymize import read_key
+
+        key = None if anonymize is None else read_key(Path(anonymize).expanduser())
+        found = Table(self._view, minutes=minutes, key=key, max_rows=self._max_cells // _CELLS_A_ROW)
+        for lack in found.shortfalls():
+            warnings.warn(lack.text, stacklevel=2)
+        return found
 
     def hunt(
         self,
@@ -269,6 +314,33 @@ class Store(Public):
                 )
             )
 
+    def retract(
+        self,
+        days: Days,
+        *,
+        tap: str | Iterable[str] = (),
+        file: str | PathLike[str] | Iterable[str | PathLike[str]] = (),
+        undo: bool = False,
+        dry_run: bool = False,
+        equal_too: bool = False,
+    ) -> "list[Retraction]":
+        """Take files or taps out of some days, as `hypersum retract DAYS --yes` does."""
+        from hypersum.retracting import retract
+
+        taps = [tap] if isinstance(tap, str) else list(tap)
+        files = list(map(str, [file] if isinstance(file, str | PathLike) else file))
+        return list(
+            retract(
+                self._path,
+                _name(days),
+                taps=taps,
+                files=files,
+                undo=undo,
+                dry_run=dry_run,
+                equal_too=equal_too,
+            )
+        )
+
     def take_back(self, days: Days, *, source: str | PathLike[str]) -> "list[Outcome]":
         """Give a cluster days from an archive, as `hypersum archive DAYS --from` does."""
         from hypersum.archive import copying, reading, taking_back, taps
@@ -293,7 +365,7 @@ class Store(Public):
     ) -> Day:
         """Open `YYYY-MM-DD`, `today` or `yesterday`, or the sum of `DAY..DAY`, of `36h` or of a list.
 
-        `with_bytes` waits for a snapshot that has bytes and services, which not all of a filling day's get.
+        `with_bytes` waits for a snapshot that has its table, which not all of a filling day's get.
         """
         many = [day] if isinstance(day, str) or not isinstance(day, Iterable) else day
         days = ",".join(map(_name, many))
@@ -301,7 +373,7 @@ class Store(Public):
             days, version=version and index(version), so_far=bool(so_far), skip_missing=bool(skip_missing)
         )
         view = View.open(self._source, selection)
-        opened = Day(view.measured(may_move=True) if with_bytes else view, self._max_cells)
+        opened = Day(view.completed(may_move=True) if with_bytes else view, self._max_cells)
         if tap is not None:
             opened = opened.tap(*[tap] if isinstance(tap, str) else tap)
         return opened._announced()

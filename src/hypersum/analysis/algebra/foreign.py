@@ -18,26 +18,27 @@ import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet
 
-from hypersum.analysis.addresses import Words, words_of
 from hypersum.analysis.algebra.assoc import Assoc
 from hypersum.analysis.algebra.tars import matrices_of_tar
 from hypersum.analysis.algebra.terms import Held, Values, check_size, collected, in_range, valued
 from hypersum.analysis.export.notes import notes_of, parse_notes, read_notes
 from hypersum.analysis.export.pairs import digest_of, find_rest, is_leftover, rest_of
 from hypersum.analysis.export.provenance import (
-    BYTES_NOTE,
     CAVEATS_KEY,
     D4M_MARK,
     REST_SUFFIX,
+    UNIT_NOTES,
     is_own,
     noted_digest,
     noted_rest,
     noted_rollup,
+    noted_unit,
 )
-from hypersum.analysis.notation import V4, V6, parse_range, prefix_length
-from hypersum.analysis.records import extra
-from hypersum.analysis.rows import join
-from hypersum.analysis.selection import Lengths, Rollup, parse_lengths
+from hypersum.analysis.reader.records import extra
+from hypersum.analysis.shared.addresses import Words, words_of
+from hypersum.analysis.shared.notation import V4, V6, parse_range, prefix_length
+from hypersum.analysis.shared.rows import join
+from hypersum.analysis.shared.selection import Lengths, Rollup, parse_lengths
 from hypersum.capture.formats import is_graphblas
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import Section, reason_text
@@ -45,6 +46,7 @@ from hypersum.paths import exists, is_dir, is_link, real_path
 
 ByteOrder = Literal["numeric", "reversed"]
 
+_VALUES = "packets", "value", "opens", "accepts", "bytes"  # Of a table, the first that it has is read.
 _HEAD_BYTES = 4096
 _SIDE = 1 << 32
 
@@ -123,7 +125,7 @@ class _Reader:
         self._lengths: dict[tuple[int, int], int] = {}  # By end and by width of address.
         self._size = self._total = 0  # Cells that are held, and the sum of all whole numbers.
         self._caveats: list[str] = []
-        self._in_bytes: set[bool] = set()  # Of each thing that was added.
+        self._units: set[str] = set()  # Of each thing that was added.
         # A bare UINT64 matrix may be an export of an earlier release, which nothing marks.
         self._unmarked: list[Path] = []
         self._has_foreign = False
@@ -150,8 +152,8 @@ class _Reader:
         ends = (
             Lengths(self._lengths.get((end, V4), 32), self._lengths.get((end, V6), 128)) for end in (0, 1)
         )
-        unit, caveats = "bytes" if any(self._in_bytes) else "packets", tuple(self._caveats)
-        if kind.kind != "i" or len(self._in_bytes) > 1:
+        unit, caveats = min(self._units, default="packets"), tuple(self._caveats)
+        if kind.kind != "i" or len(self._units) > 1:
             unit = "value"
         return Held(list(filter(len, cells)), name, Rollup(*ends), kind, unit, caveats)
 
@@ -190,7 +192,7 @@ class _Reader:
             self._add_csv(path)
 
     def add_object(self, source: Any) -> None:
-        notes = BYTES_NOTE.encode() * (str(getattr(source, "name", "")) == "bytes")
+        notes = UNIT_NOTES.get(str(getattr(source, "name", "")), "").encode()
         if type(source).__module__.startswith("graphblas."):
             matrix = source.new() if hasattr(source, "new") else source
             self._add_indexed(matrix.shape, matrix.to_coo(), notes)
@@ -220,12 +222,16 @@ class _Reader:
             return
         if b"\0" in head:
             raise HypersumError("this is no CSV, Parquet, Matrix Market, GraphBLAS or tar file")
-        unit = "bytes" if head.startswith(f"{D4M_MARK}bytes".encode()) else "packets"
+        unit = next((at for at in UNIT_NOTES if head.startswith(f"{D4M_MARK}{at}".encode())), "packets")
         names = None if b"src" in head.partition(b"\n")[0] else ["src", "dst", unit]
         if is_labelled := head.startswith(D4M_MARK.encode()):
-            self._in_bytes.add(unit == "bytes")  # It may have no other line.
+            self._units.add(unit)  # It may have no other line.
         options = pyarrow.csv.ReadOptions(column_names=names, skip_rows=is_labelled, block_size=16 << 20)
-        self._add_batches(pyarrow.csv.open_csv(path, read_options=options))
+        # By default a group called NA would be taken for an empty cell, and one called 007 for a number.
+        as_text = pyarrow.csv.ConvertOptions(
+            column_types={"src": pa.string(), "dst": pa.string()}, null_values=[""], strings_can_be_null=True
+        )
+        self._add_batches(pyarrow.csv.open_csv(path, read_options=options, convert_options=as_text))
 
     def _add_rest(self, path: Path, notes: bytes) -> None:
         """A file of that name may be left from another export, so the matrix's own note decides."""
@@ -294,17 +300,17 @@ class _Reader:
         if self._byte_order == "reversed" and not is_own(notes):
             ends = [end.byteswap() for end in ends]
         self._note(noted_rollup(notes))
-        self._in_bytes.add(BYTES_NOTE.encode() in notes)
+        self._units.add(noted_unit(notes))
         self._add(Section.SRC4, join(*(end.astype(np.uint64) for end in ends)), numbers)
 
     def _add_batches(self, batches: Iterable[pa.RecordBatch]) -> None:
         for batch in filter(len, batches):
-            value = next((name for name in ("packets", "value", "bytes") if name in batch.schema.names), None)
+            value = next((name for name in _VALUES if name in batch.schema.names), None)
             if value is None or not {"src", "dst"} <= set(batch.schema.names):
                 raise HypersumError("a table needs the columns src, dst, and packets or value")
             if any(batch[name].null_count for name in ("src", "dst", value)):
                 raise HypersumError("a row has an empty cell")
-            self._in_bytes.add(value == "bytes")
+            self._units.add("packets" if value == "value" else value)
             src, dst = (batch[name].cast(pa.string()) for name in ("src", "dst"))
             numbers = batch[value].to_numpy(zero_copy_only=False)
             is_ipv6 = [pc.match_substring(end, ":").to_numpy(zero_copy_only=False) for end in (src, dst)]

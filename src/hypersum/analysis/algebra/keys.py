@@ -5,12 +5,12 @@ from ipaddress import IPv4Address, IPv4Network, IPv6Address, IPv6Network
 from itertools import islice
 from pathlib import Path
 
-from hypersum.analysis.addresses import Addresses, Ends, ends_of
 from hypersum.analysis.algebra.terms import Term, check_size
 from hypersum.analysis.lists.reader import entries
-from hypersum.analysis.notation import V4, V6
-from hypersum.analysis.rows import host_bits, prefix_ends, row_of
-from hypersum.analysis.selection import Lengths
+from hypersum.analysis.shared.addresses import Addresses, Ends, ends_of
+from hypersum.analysis.shared.notation import V4, V6
+from hypersum.analysis.shared.rows import host_bits, prefix_ends, row_of
+from hypersum.analysis.shared.selection import Lengths
 from hypersum.errors import HypersumError
 
 MAX_KEYS = 10_000_000

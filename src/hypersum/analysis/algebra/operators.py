@@ -21,8 +21,8 @@ from hypersum.analysis.algebra.terms import (
     valued,
     values,
 )
-from hypersum.analysis.rows import prefix_keys, row_of, run_starts
-from hypersum.analysis.selection import Filter, Lengths, Rollup
+from hypersum.analysis.shared.rows import prefix_keys, row_of, run_starts
+from hypersum.analysis.shared.selection import Filter, Lengths, Rollup
 from hypersum.errors import HypersumError
 from hypersum.forks import cached
 from hypersum.matrix.cells import Cells, add, concatenate

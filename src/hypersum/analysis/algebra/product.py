@@ -9,11 +9,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.algebra.terms import Held, Stored, Term, check_size, in_range, load, valued, values
-from hypersum.analysis.records import extra
-from hypersum.analysis.rows import column_of, distinct, find, join, prefix_ends, row_of
-from hypersum.analysis.selection import Filter, Rollup
+from hypersum.analysis.reader.records import extra
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.rows import column_of, distinct, find, join, prefix_ends, row_of
+from hypersum.analysis.shared.selection import Filter, Rollup
 from hypersum.matrix.cells import Cells, Words
 from hypersum.matrix.keys import Section
 

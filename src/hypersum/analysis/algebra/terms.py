@@ -18,11 +18,11 @@ import numpy as np
 from msgspec import structs
 from numpy.typing import NDArray
 
-from hypersum.analysis.addresses import Addresses, comparable
-from hypersum.analysis.rows import column_of, filtered, join, row_of, run_starts
-from hypersum.analysis.scan_plans import MAX_RANGES
-from hypersum.analysis.selection import MAX_PERIODS, Filter, Lengths, Rollup
-from hypersum.analysis.view import View
+from hypersum.analysis.jobs.scan_plans import MAX_RANGES
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.addresses import Addresses, comparable
+from hypersum.analysis.shared.rows import column_of, filtered, join, row_of, run_starts
+from hypersum.analysis.shared.selection import MAX_PERIODS, Filter, Lengths, Rollup
 from hypersum.errors import HypersumError
 from hypersum.matrix.cells import Cells, Words, concatenate
 from hypersum.matrix.keys import Section
@@ -128,7 +128,7 @@ class Stored(Term):
 
     @property
     def unit(self) -> str:
-        return "value" if self.ones or self.added else ("packets", "bytes")[self.view.selection.of_bytes]
+        return "value" if self.ones or self.added else self.view.selection.column
 
     @property
     def is_linear(self) -> bool:

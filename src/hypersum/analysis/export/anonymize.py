@@ -13,10 +13,10 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
 from hypersum.analysis.export.workers import batches, on_all_cores
-from hypersum.analysis.notation import V4, V6, prefix_range
-from hypersum.analysis.rows import row_of, run_starts
-from hypersum.analysis.selection import Rollup
-from hypersum.analysis.spill import summed
+from hypersum.analysis.reader.spill import summed
+from hypersum.analysis.shared.notation import V4, V6, prefix_range
+from hypersum.analysis.shared.rows import row_of, run_starts
+from hypersum.analysis.shared.selection import Rollup
 from hypersum.errors import HypersumError
 from hypersum.matrix.cells import Cells, count_keys
 from hypersum.matrix.keys import Section
@@ -79,15 +79,23 @@ class _Renamer:
         self._head_flips = self._flips(heads, range(2)).view(np.uint16)
 
     def __call__(self, cells: Cells) -> Cells:
-        if cells.section == Section.UNADDRESSED:
+        section = cells.section.links
+        if section == Section.UNADDRESSED:
             return cells
-        pairs = cells.keys.astype(">u8").view(np.uint8).reshape(len(cells), 2, -1)
-        starts = run_starts(row_of(cells.keys))
-        row_bits, column_bits = self._rollup.bits(cells.section)
-        rows = self.rename(pairs[starts, 0], row_bits)
-        pairs[:, 0] = np.repeat(rows, np.diff(starts, append=len(cells)), axis=0)
-        pairs[:, 1] = self.rename(pairs[:, 1].copy(), column_bits)
-        return count_keys(cells.section, pairs.reshape(-1).view(">u8").astype(np.uint64), cells.counts)
+        keys = cells.keys.copy()
+        pairs = (links := keys[:, : section.words]).astype(">u8").view(np.uint8).reshape(len(cells), 2, -1)
+        row_bits, column_bits = self._rollup.bits(section)
+
+        def rename(end: int, starts: NDArray[np.intp], bits: int) -> None:
+            """The cells from each start to the next have one address at this end."""
+            new = self.rename(pairs[starts, end], bits)
+            pairs[:, end] = np.repeat(new, np.diff(starts, append=len(cells)), axis=0)
+
+        rename(0, run_starts(row_of(links)), row_bits)
+        if not cells.section.has_minutes:  # Those have no source.
+            rename(1, run_starts(links), column_bits)
+        links[:] = pairs.reshape(len(cells), -1).view(">u8")
+        return count_keys(cells.section, keys, cells.counts, cells.more)
 
     def rename(self, addresses: Octets, bits: int) -> Octets:
         size = addresses.shape[1]

@@ -7,14 +7,15 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from hypersum.analysis.columns import Sized
 from hypersum.analysis.export import text
 from hypersum.analysis.export.counts import signed
-from hypersum.analysis.selection import Rollup
+from hypersum.analysis.reader.columns import Sized
+from hypersum.analysis.shared.selection import Rollup
 from hypersum.matrix.cells import Words
+from hypersum.matrix.table import COLUMNS
 
 # A day stays text, since pandas finds no row of a column of dates equal to "2027-01-04".
-_KINDS = {"packets": pa.int64(), "bytes": pa.int64(), "hour": pa.timestamp("us", "UTC")}
+_KINDS = dict.fromkeys(COLUMNS, pa.int64()) | {"hour": pa.timestamp("us", "UTC")}
 
 
 def schema(period: str | None, values: Sequence[str] = ("packets",)) -> pa.Schema:

@@ -12,8 +12,6 @@ from typing import BinaryIO, Literal, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.columns import Sized, names_of, sized
 from hypersum.analysis.export import provenance, text
 from hypersum.analysis.export.counts import signed
 from hypersum.analysis.export.grb import write_grb
@@ -21,19 +19,18 @@ from hypersum.analysis.export.notes import noting
 from hypersum.analysis.export.output import is_stream, writing
 from hypersum.analysis.export.pairs import rest_of, writing_pair
 from hypersum.analysis.export.provenance import REST_SUFFIX
-from hypersum.analysis.export.workers import batches, on_all_cores
-from hypersum.analysis.rows import column_of, row_of
-from hypersum.analysis.selection import Rollup
-from hypersum.analysis.times import period_text
-from hypersum.analysis.view import View, with_cells
+from hypersum.analysis.export.workers import GROUP_WORDS, TEXT_WORDS, batches, on_all_cores
+from hypersum.analysis.reader.columns import Sized, listed, listed_apart, names_of, sized
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.rows import column_of, row_of
+from hypersum.analysis.shared.selection import Rollup
+from hypersum.analysis.shared.times import period_text
 from hypersum.errors import HypersumError, InvariantError
 from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section
 
 T = TypeVar("T")
-
-TEXT_WORDS = 1 << 16  # Key words in a batch of text, whose arrays then fit a core's cache.
-GROUP_WORDS = 1 << 18  # And in a Parquet row group.
 
 
 def export(
@@ -52,10 +49,8 @@ def export(
     A format with room for only one value has the bytes in place of the packets. `on_empty` is called
     once an export without cells has been written.
     """
-    if by_service and each == "hour":
-        raise HypersumError("services are kept for whole days: use --each day")
-    if by_service and (key or kind not in ("csv", "parquet")):
-        raise HypersumError("--by-service needs csv or parquet, and no --anonymize: or export one --service")
+    if by_service and kind not in ("csv", "parquet"):
+        raise HypersumError("--by-service needs csv or parquet: or export one --service")
     if with_bytes and kind not in ("csv", "parquet"):
         view, with_bytes = view.in_bytes(), False
     if each and kind not in ("csv", "parquet"):
@@ -78,36 +73,33 @@ def _write(
 ) -> tuple[Path | None, bool]:
     """Return the file of the cells that didn't fit, and whether there was any cell."""
     has_cells = False
-    rollup, names = view.selection.rollup, names_of(with_bytes=with_bytes, by_service=by_service)
+    read = names_of(view.selection.column, with_bytes=with_bytes, by_service=by_service)
+    rollup, names = view.selection.rollup, [*read]
     if (service := None if by_service or kind == "d4m" else view.selection.service) is not None:
         names.append("service")
 
-    def cells_of(view: View) -> Iterator[Cells]:
+    def renamed(chunks: Iterator[Cells]) -> Iterator[Cells]:
         if key is None:
-            return view.cells()
+            return chunks
         from hypersum.analysis.export.anonymize import anonymized
 
-        return anonymized(view.cells(), key, rollup)
+        return anonymized(chunks, key, rollup)
 
-    periods = view.split(each) if each else {}
-    parts = zip(periods, with_cells([*periods.values()]), strict=True) if each else [((None, None), view)]
+    parts = listed_apart(view, read, each) if each else [(("", None), listed(view, read))]
 
     def dated(key_words: int) -> Iterator[tuple[Sized, str | None]]:
         nonlocal has_cells
-
-        def batched(view: View) -> Iterator[Cells]:
-            return batches(cells_of(view), key_words)
-
-        for (day, hour), part in parts:
-            period = day and period_text(day, hour)
-            for rows in sized(part, with_bytes=with_bytes, by_service=by_service, cells_of=batched):
+        for (day, hour), chunks in parts:
+            period = period_text(day, hour) if day else None
+            for cells in batches(renamed(chunks), key_words):
+                rows = sized(cells, read)
                 if service is not None:
                     rows = rows._replace(services=np.full(len(rows.cells), service, np.uint64))
                 has_cells = True
                 yield rows, period
 
     if kind in ("mtx", "grb"):
-        return _export_ipv4(view, cells_of(view), kind, out)
+        return _export_ipv4(view, renamed(view.cells()), kind, out)
     with writing(out) as file:
         if kind == "parquet":
             from hypersum.analysis.export import arrow, parquet
@@ -134,7 +126,7 @@ def _export_ipv4(
     ipv4 = view.where(filter=view.selection.filter.within(src=Addresses.parse(["0.0.0.0/0"]))).totals()
     other_packets = view.totals().packets - ipv4.packets
     rest_path = None if out is None or is_stream(out) else rest_of(out)
-    unit = provenance.unit_of(view.selection)
+    unit = view.selection.column
     if other_packets and not rest_path:
         raise HypersumError(
             f"{kind} holds only IPv4, and {other_packets:,} selected {unit} are IPv6 or unaddressed: "

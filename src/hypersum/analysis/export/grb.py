@@ -19,7 +19,7 @@ import zstandard
 
 from hypersum.analysis.export.counts import signed
 from hypersum.analysis.export.workers import on_all_cores
-from hypersum.analysis.rows import column_of, row_of
+from hypersum.analysis.shared.rows import column_of, row_of
 from hypersum.matrix.cells import Cells
 
 BLOCK_BYTES = 1 << 22

@@ -12,9 +12,9 @@ from hypersum.analysis.export.counts import signed
 from hypersum.analysis.export.notes import noting
 from hypersum.analysis.export.output import writing
 from hypersum.analysis.query.groups import Grouped
-from hypersum.analysis.services import service_text
-from hypersum.analysis.times import period_text
-from hypersum.analysis.view import Each
+from hypersum.analysis.reader.view import Each
+from hypersum.analysis.shared.services import service_text
+from hypersum.analysis.shared.times import period_text
 from hypersum.errors import HypersumError
 
 Columns = Sequence[Sequence[Any]]
@@ -32,7 +32,7 @@ def export_groups(
         raise HypersumError(f"{kind} has no place for a group's name: use csv or parquet")
     view = grouped.view
     service = [] if view.selection.service is None else [service_text(view.selection.service)]
-    values, has_cells = [provenance.unit_of(view.selection), *["service"] * len(service)], False
+    values, has_cells = [view.selection.column, *["service"] * len(service)], False
 
     def batches() -> Iterator[Columns]:
         nonlocal has_cells

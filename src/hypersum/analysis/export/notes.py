@@ -4,8 +4,8 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
-from hypersum.analysis.caveats import Caveat, spans_text
 from hypersum.analysis.export.output import beside, is_stream, under_both_names, writing
+from hypersum.analysis.reader.caveats import Caveat, spans_text
 from hypersum.errors import HypersumError
 from hypersum.paths import exists, is_file
 

@@ -24,17 +24,18 @@ _META_DATA_OFFSET, _META_DICTIONARY_OFFSET = 9, 11
 Fields = dict[int, list[Any]]
 
 
-def encode_group(table: pa.Table) -> memoryview:
+def encode_group(rows: pa.Table | pa.RecordBatch) -> memoryview:
     """Return a whole Parquet file of one row group."""
-    sink = pa.BufferOutputStream()
+    table, sink = pa.table(rows), pa.BufferOutputStream()
+    others = [name for name in table.column_names if name not in ("src", "dst")]
     pq.write_table(
         table,
         sink,
         row_group_size=max(len(table), 1),
         compression="snappy",
-        use_dictionary=table.column_names[2:],
+        use_dictionary=others,
         # Text order isn't address order, so bounds on the address columns would prune little.
-        write_statistics=table.column_names[2:],
+        write_statistics=others,
     )
     return memoryview(sink.getvalue()).cast("B")
 

@@ -6,12 +6,13 @@ from hashlib import sha256
 import msgspec
 from msgspec.structs import asdict
 
-from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.notation import range_text
-from hypersum.analysis.selection import Rollup, Selection, parse_lengths
-from hypersum.analysis.services import service_text
-from hypersum.analysis.times import hours_text
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.notation import range_text
+from hypersum.analysis.shared.selection import Rollup, Selection, parse_lengths
+from hypersum.analysis.shared.services import service_text
+from hypersum.analysis.shared.times import hours_text
+from hypersum.matrix.table import COLUMNS
 
 MAX_LISTED_RANGES = 1000
 CAVEATS_KEY = "hypersum.caveats"  # In the metadata of Parquet and Arrow.
@@ -19,7 +20,7 @@ REST_SUFFIX = ".rest.csv"
 GRB_MARK = "hypersum: index = numeric IPv4 address."
 MTX_MARK = "Index = numeric IPv4 address + 1."
 _REST_NOTE = f"IPv6 and unaddressed packets are in the {REST_SUFFIX} file."
-BYTES_NOTE = "All counts are wire bytes."
+UNIT_NOTES = {"bytes": "All counts are wire bytes."} | {at: f"All counts are {at}." for at in COLUMNS[2:]}
 D4M_MARK = "hypersum,"
 _DIGEST_NOTE = "Its SHA-256 is"
 
@@ -53,21 +54,19 @@ def metadata(view: View, *, anonymized: bool) -> dict[str, str]:
     }
 
 
-def unit_of(chosen: Selection) -> str:
-    return "bytes" if chosen.of_bytes else "packets"
-
-
 def d4m_label(chosen: Selection) -> str:
     """Triples have no header, so unless they hold all packets, a first one with the value 0 says what."""
     of_service = "" if chosen.service is None else f" of {service_text(chosen.service)}"
-    return f"{D4M_MARK}{unit_of(chosen)}{of_service},0\n" if chosen.of_bytes or of_service else ""
+    return (
+        "" if chosen.column == "packets" and not of_service else f"{D4M_MARK}{chosen.column}{of_service},0\n"
+    )
 
 
 def index_notes(chosen: Selection, other_packets: int, rest_digest: str) -> list[str]:
     """An index by number doesn't show that it stands for a prefix, nor that some cells have none."""
     rollup = chosen.rollup
     notes = [] if rollup == Rollup() else [f"hypersum --rollup-src {rollup.src} --rollup-dst {rollup.dst}"]
-    notes += [BYTES_NOTE] * chosen.of_bytes
+    notes += [UNIT_NOTES[chosen.column]] if chosen.column in UNIT_NOTES else []
     notes += [] if chosen.service is None else [f"Only the service {service_text(chosen.service)}."]
     return notes + [f"{other_packets} {_REST_NOTE} {_DIGEST_NOTE} {rest_digest}."] * bool(other_packets)
 
@@ -87,6 +86,11 @@ def noted_digest(data: bytes) -> str:
     """Return the SHA-256 of the file beside it. Exports of 0.5.0 or before have none."""
     found = re.search(f"{_DIGEST_NOTE} ([0-9a-f]{{64}})".encode(), data)
     return found[1].decode() if found else ""
+
+
+def noted_unit(data: bytes) -> str:
+    """Return what a matrix counts."""
+    return next((unit for unit, note in UNIT_NOTES.items() if note.encode() in data), "packets")
 
 
 def noted_rollup(data: bytes) -> Rollup:

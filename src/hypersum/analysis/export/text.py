@@ -11,11 +11,11 @@ from functools import cache
 import numpy as np
 from numpy.typing import NDArray
 
-from hypersum.analysis.columns import Sized
-from hypersum.analysis.notation import address_text
-from hypersum.analysis.rows import column_of, row_of
-from hypersum.analysis.selection import Rollup
-from hypersum.analysis.services import service_text
+from hypersum.analysis.reader.columns import Sized
+from hypersum.analysis.shared.notation import address_text
+from hypersum.analysis.shared.rows import column_of, row_of
+from hypersum.analysis.shared.selection import Rollup
+from hypersum.analysis.shared.services import service_text
 from hypersum.matrix.cells import Cells, Words
 from hypersum.matrix.keys import Section, reason_text
 from hypersum.native import _loops

@@ -13,6 +13,8 @@ T = TypeVar("T")
 R = TypeVar("R")
 
 MAX_THREADS = 8  # Each holds one batch and its text, about 50 MB.
+TEXT_WORDS = 1 << 16  # Key words in a batch of text, whose arrays then fit a core's cache.
+GROUP_WORDS = 1 << 18  # And in a Parquet row group.
 
 
 def on_all_cores(function: Callable[[T], R], items: Iterable[T], most: int = MAX_THREADS) -> Iterator[R]:

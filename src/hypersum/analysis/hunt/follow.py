@@ -1,48 +1,48 @@
 """Hunts each new snapshot, and reports each finding once, across restarts too.
 
 If a whole hunt is slow, it runs only now and then, in the background, and each snapshot gets a glance.
-A finding is recorded only after it is printed, and marked only after the webhook accepts it. So a crash
+A finding is recorded only after it is printed, and waits in the outbox until each channel has it. So a crash
 in between repeats it, under the same id, and never loses it.
 """
 
 import math
 import sqlite3
 import time
-import urllib.request
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, wait
 from contextlib import ExitStack, closing
 from functools import cache, partial
-from http.client import HTTPException
 from itertools import count
 from pathlib import Path
 from typing import Any, NoReturn
-from urllib.error import HTTPError
-from urllib.parse import urlsplit
 
 import msgspec
 from msgspec.structs import replace
 
-from hypersum.analysis.hunt.events import PAUSE_HOURS, is_early
+from hypersum.analysis.hunt.alerts import Channel
+from hypersum.analysis.hunt.episodes import PAUSE_HOURS, is_early
 from hypersum.analysis.hunt.findings import first_id_of, numbered
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.threads import helpers
-from hypersum.analysis.view import View
+from hypersum.analysis.hunt.outbox import Outbox
+from hypersum.analysis.reader.measured import with_table
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
+from hypersum.analysis.shared.threads import helpers
 from hypersum.client.cluster import Cluster
 from hypersum.client.status import read_status
 from hypersum.errors import Denied, HypersumError
 from hypersum.paths import for_sqlite
 from hypersum.periods import HOURS, parse_day
+from hypersum.plan.table import may_come
 from hypersum.protocol import api
 from hypersum.store.folder import Folder
 from hypersum.store.source import Source
 from hypersum.tap.watch import DENIED_S
 
-PAUSE_S = 3.0
+TURN_S, LEAST_PAUSE_S = 3.0, 0.5
+TABLE_S = 10.0  # That a turn waits for tables. A snapshot without its own is hunted by its links alone.
 PATIENCE_S = 5.0  # A whole hunt is waited for so long, unless its day's last was slow.
 SLOW_S, REST_TIMES, MAX_REST_S = 2.0, 9, 900.0  # After a slow one, the next waits so many times as long.
-WEBHOOK_TIMEOUT_S = 10.0
 EPISODIC = ("scan", "flood", "transfer", "change", "quiet-tap")  # An address may have several in a day.
 SCHEMA = """
 PRAGMA locking_mode = EXCLUSIVE;
@@ -57,32 +57,7 @@ COMMIT;
 Findings = Sequence[dict[str, Any]]  # As they are to be printed.
 Search = Callable[[View, bool], Findings]  # It is told whether only to glance.
 Stamp = tuple[str, int, float]  # Names a snapshot.
-
-
-class Webhook:
-    """Its URL often holds a secret, so messages name only the host."""
-
-    def __init__(self, url: str) -> None:
-        try:
-            parts = urlsplit(url)
-            usable = parts.scheme in ("http", "https") and parts.hostname and parts.port != 0
-        except ValueError:
-            usable = False
-        if not usable or parts.username or not url.isascii() or " " in url:
-            raise HypersumError(
-                "--webhook: give an http:// or https:// URL, with no user name or space in it"
-            )
-        self._url, self.host = url, parts.hostname
-        # No handler for redirects: one would turn the POST into a GET, which then seems to succeed.
-        self._opener = urllib.request.OpenerDirector()
-        for name in "Proxy", "HTTP", "HTTPS":
-            self._opener.add_handler(getattr(urllib.request, f"{name}Handler")())
-
-    def post(self, body: bytes) -> None:
-        request = urllib.request.Request(self._url, body, {"Content-Type": "application/json"})
-        with self._opener.open(request, timeout=WEBHOOK_TIMEOUT_S) as reply:
-            if reply.status // 100 != 2:
-                raise HTTPError(self._url, reply.status, reply.reason, reply.headers, None)
+Edition = tuple[int, bool]  # Of the lists that a hunt went by, and whether its table was still to come.
 
 
 def _first_hours(finding: dict[str, Any]) -> set[int]:
@@ -108,26 +83,31 @@ class Follower:
         search: Search,
         state: Path,
         *,
-        webhook: Webhook | None,
+        webhook: Channel | None,
+        services: Sequence[Channel] = (),
         on_finding: Callable[[dict[str, Any]], None],
         on_note: Callable[[str], None],
         edition: Callable[[], int] = int,
     ) -> None:
         """When `edition` changes, `search` goes by other lists, so the days are hunted again."""
-        self._edition, self._editions = edition, dict[str, int]()  # With which each day's last hunt began.
+        self._edition, self._editions = (
+            edition,
+            dict[str, Edition](),
+        )  # With which each day's last hunt began.
         self._source, self._selection, self._search, self._state = source, selection, search, state
-        self._webhook, self._on_finding, self._on_note = webhook, on_finding, on_note
+        self._on_finding, self._on_note = on_finding, on_note
         self._note_once = cache(on_note)
         self._troubles: list[str] = []
         self._denied_s: float | None = -math.inf  # Since when. A token that has never worked gets no time.
-        self._running: Future[tuple[Stamp, int, Findings]] | None = None  # A whole hunt.
+        self._running: Future[tuple[Stamp, Edition, Findings]] | None = None  # A whole hunt.
         self._due_s: dict[str, float] = {}  # Of each day that has had one: when its next may begin.
-        self._glanced: dict[str, Stamp] = {}
+        self._glanced: dict[str, tuple[Stamp, Edition]] = {}
         try:
             state.parent.mkdir(parents=True, exist_ok=True)
             state.touch(0o600)
-            self._db = sqlite3.connect(for_sqlite(state), timeout=0)
+            self._db = sqlite3.connect(for_sqlite(state), timeout=0, check_same_thread=False)
             self._db.executescript(SCHEMA)
+            self._outbox = Outbox(self._db, [*filter(None, [webhook]), *services])
         except sqlite3.Error as error:
             raise HypersumError(f"{state}: {error}: stop the other `hunt --follow`, or use --state") from None
         self._stack = ExitStack()
@@ -135,16 +115,18 @@ class Follower:
 
     def close(self) -> None:
         self._stack.close()
+        self._outbox.close()
         self._db.close()
 
     def run(self) -> NoReturn:
         with closing(self):
             while True:
-                self.turn()
-                time.sleep(PAUSE_S)
+                began_s = time.monotonic()
+                self.turn(patience_s=0)
+                time.sleep(max(began_s + TURN_S - time.monotonic(), LEAST_PAUSE_S))
 
-    def turn(self) -> None:
-        """Hunt what has changed. A store or a webhook that fails is tried again in the next turn."""
+    def turn(self, patience_s: float | None = None) -> None:
+        """Hunt what has changed, and wait so long for the channels. What fails is tried again later."""
         troubles: list[str] = []
         denied_s, self._denied_s = self._denied_s, None
 
@@ -160,10 +142,12 @@ class Follower:
                 troubles.append(str(error))
 
         try:
+            self._outbox.send(retries=True)
             tolerating(self._collect, 0)
+            until_s = time.monotonic() + TABLE_S
             for day in tolerating(self._days) or ():
-                tolerating(self._hunt, day)
-            tolerating(self._post)
+                tolerating(self._hunt, day, until_s)
+            troubles += self._outbox.troubles(patience_s)
         except sqlite3.Error as error:
             raise HypersumError(
                 f"{self._state}: {error}: findings would repeat, so this has stopped"
@@ -181,7 +165,7 @@ class Follower:
         if not self._db.execute("PRAGMA user_version").fetchone()[
             0
         ]:  # On a first start, the past isn't news.
-            with self._db:
+            with self._outbox.lock, self._db:
                 past = [(day, version) for day, version in versions.items() if day not in recent]
                 self._db.executemany("REPLACE INTO hunted VALUES (?, ?, NULL)", past)
                 self._db.execute("PRAGMA user_version = 1")
@@ -200,7 +184,7 @@ class Follower:
     def _forget_other_lives(self, lives: dict[str, float]) -> None:
         """A folder that is built anew numbers its versions from 1 again."""
         known = dict(self._db.execute("SELECT * FROM lives"))
-        with self._db:
+        with self._outbox.lock, self._db:
             for day, began_s in lives.items() - known.items():
                 self._db.execute("REPLACE INTO lives VALUES (?, ?)", [day, began_s])
                 if day in known:
@@ -211,10 +195,12 @@ class Follower:
             return self._source.call(api.GetDay(day)).included > 0
         return any(info.day == day for info in self._source.days())
 
-    def _hunt(self, day: str) -> None:
+    def _hunt(self, day: str, until_s: float) -> None:
         if not self._has_snapshot(day):
             return
-        view = View.open(self._source, replace(self._selection, days=(day,), so_far=True, taps=()))
+        newest = with_table(self._source, self._source.manifest(day, so_far=True), until_s)
+        chosen = replace(self._selection, days=(day,), so_far=True, taps=())
+        view = View.open(self._source, chosen, {day: newest})
         manifest, wanted = view.manifests[day], set(self._selection.taps)
         for tap in sorted(wanted - manifest.taps.keys()):
             self._note_once(f"{day} has nothing from the tap {tap!r} so far")
@@ -222,7 +208,7 @@ class Follower:
             self._note_once(caveat)
         stamp = day, manifest.version, manifest.created_s
         hunted = self._db.execute("SELECT * FROM hunted WHERE day = ?", [day]).fetchone()
-        edition = self._edition()
+        edition = self._edition(), may_come(manifest)
         # After a restart it is hunted again too, since glances must learn what is common.
         if stamp == hunted and self._editions.get(day) == edition:
             return
@@ -231,11 +217,11 @@ class Follower:
             self._running = self._background.submit(self._hunt_whole, stamp, edition, view)
             if self._collect(0 if self._due_s.get(day) else PATIENCE_S):
                 return
-        if self._glanced.get(day) != stamp and self._due_s:
+        if self._glanced.get(day) != (stamp, edition):
             self._report(self._search(view, True))
-            self._glanced[day] = stamp
+            self._glanced[day] = stamp, edition
 
-    def _hunt_whole(self, stamp: Stamp, edition: int, view: View) -> tuple[Stamp, int, Findings]:
+    def _hunt_whole(self, stamp: Stamp, edition: Edition, view: View) -> tuple[Stamp, Edition, Findings]:
         began_s = time.monotonic()
         try:
             return stamp, edition, self._search(view, False)
@@ -251,7 +237,7 @@ class Follower:
         stamp, edition, findings = running.result()
         self._report(findings)
         self._editions[stamp[0]] = edition
-        with self._db:
+        with self._outbox.lock, self._db:
             self._db.execute("REPLACE INTO hunted VALUES (?, ?, ?)", stamp)
         return True
 
@@ -262,11 +248,12 @@ class Follower:
         for found in findings:
             if name := self._new_id(found, alike[first_id_of(found["id"])]):
                 self._on_finding(finding := found | {"id": name})
-                with self._db:
-                    body = msgspec.json.encode(finding) if self._webhook else None
-                    self._db.execute("INSERT INTO findings VALUES (?, ?)", [name, body])
+                with self._outbox.lock, self._db:
+                    self._outbox.put(msgspec.json.encode(finding))
+                    self._db.execute("INSERT INTO findings VALUES (?, NULL)", [name])
                     hours = [(first_id_of(name), name, hour) for hour in _first_hours(finding)]
                     self._db.executemany("INSERT INTO hours VALUES (?, ?, ?)", hours)
+                self._outbox.send()
 
     def _new_id(self, finding: dict[str, Any], rivals: list[set[int]]) -> str | None:
         """Return the id to report it under, unless it has been reported.
@@ -292,22 +279,3 @@ class Follower:
         if not hours or finding["since"] or own not in dict(told):  # An earlier release kept no hours.
             return None
         return next(name for n in count(2) if not is_taken(name := numbered(first_id_of(own), n)))
-
-    def _post(self) -> None:
-        if self._webhook is None:
-            return
-        failure: Exception | None = None
-        for name, body in self._db.execute(
-            "SELECT * FROM findings WHERE unposted NOTNULL ORDER BY rowid"
-        ).fetchall():
-            try:
-                self._webhook.post(body)
-            except (OSError, HTTPException) as error:
-                failure = error
-                if isinstance(error, HTTPError) and error.code in (400, 413, 422):
-                    continue  # It dislikes this finding, which must not hold up the others.
-                break
-            with self._db:
-                self._db.execute("UPDATE findings SET unposted = NULL WHERE id = ?", [name])
-        if failure:
-            raise HypersumError(f"the webhook at {self._webhook.host} failed: {failure}")

@@ -1,426 +1,448 @@
-"""Makes one incident of the events that it causes at its other ends, by looking at who sent what to whom."""
+"""Makes one incident of the events that belong together, and lets its traffic say what it is."""
 
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
-from itertools import compress, product
-from operator import attrgetter
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from dataclasses import dataclass, replace
+from functools import cache
+from statistics import median
 
 import numpy as np
-from msgspec.structs import replace
 
-from hypersum.analysis.addresses import Addresses, packed, words_of
-from hypersum.analysis.hunt.beacons import KNOWN_CALLERS
-from hypersum.analysis.hunt.events import MIN_PACKETS, PEER_RULES, Event
-from hypersum.analysis.hunt.findings import Kind, kind_of
-from hypersum.analysis.hunt.history import History, between, in_batches, look_up, section_of
-from hypersum.analysis.hunt.rules import (
-    CARPET_LINKS,
-    MIN_NEW_NEIGHBOURS,
-    MIN_PEERS,
-    SHARED_TIMES,
-    SUBNET,
-    WIDER,
-)
-from hypersum.analysis.notation import prefix_range
-from hypersum.analysis.reductions import Compare, Tabulate
-from hypersum.analysis.rows import Rows, column_of, concatenate, distinct, joined
-from hypersum.analysis.selection import Lengths
-from hypersum.analysis.threads import each
+from hypersum.analysis.hunt.days import LINKS, Day
+from hypersum.analysis.hunt.episodes import episodes
+from hypersum.analysis.hunt.findings import Kind
+from hypersum.analysis.hunt.judging import FALL, FEW, RISE, SURPRISE, Event
+from hypersum.analysis.hunt.measures import UNITS, Measure
+from hypersum.analysis.hunt.traffic import MAX_SUSPECTS, Describe, Suspect, Way, summed
+from hypersum.analysis.shared.addresses import Addresses, Words
+from hypersum.analysis.shared.notation import prefix_range
+from hypersum.analysis.shared.threads import each
+from hypersum.forks import cached
 from hypersum.matrix.keys import Section
-from hypersum.periods import HOURS, WHOLE_DAY
+from hypersum.matrix.services import PORT_BITS
 
-UNHEARD_OF = 0.25  # Stands for the bar of a class that earlier days lack, so such an event ranks high.
-STRAY_SHARE = 0.03  # Of a carpet's packets, at each side, that the named prefix may leave out.
-MAX_SILENT_CAUSES = 10  # So many of the largest silences are tried as the cause of the others.
-REPLY_TIMES = 100  # A victim's replies on one link have at most so many times what its sources average.
-CHANCE_SHARE = 0.01  # Of random addresses, fewer than this lie inside.
-MAX_NEIGHBOURS = 1000  # So many new ones are enough to tell a sweep.
-_RULES = ("peers", "new-neighbours", "new-peers", "thin", "packets", "silence", "beacon")
+REPLIES = 32  # The most packets that one request is taken to have asked for.
+SESSION = 3  # A caller that sends so many packets for each open has got past the handshake.
+FLOOD_PACKETS = 1500  # In an hour, from one source.
+MAX_GUESSES = 36_000  # In an hour. More are a flood.
+SMALL_BYTES = 100  # A packet that carries nothing.
+ANSWERED = 0.8  # A share of links.
+STRAYS = 64  # A scan with so many times the targets of another includes it.
+CROWD_LINKS = 10  # More findings of one kind on a host's links are one.
+WIDEST = {4: 16, 16: 32}  # Flooded subnets within a prefix of so many bits are one incident.
 
-
-def is_news(event: Event, bars: Mapping[Hashable, float]) -> bool:
-    return not event.is_recurring and event.score >= bars.get(event.group, 0)
-
-
-def one_each(events: Iterable[Event], bars: Mapping[Hashable, float]) -> list[tuple[Event, bool]]:
-    """Return an event for each incident of each address, and whether any of its events is news.
-
-    The score of news is then how far it tops what is common.
-    """
-    alike = defaultdict[Hashable, list[Event]](list)
-    for event in events:
-        apart = event.peer and (event.peer, event.rule), event.rule == "silence"
-        alike[event.address, event.bits, event.by_destination, apart].append(event)
-    found = []
-    for own in (one for both in alike.values() for side in _sides(both) for one in _by_time(side)):
-        news = [event for event in own if is_news(event, bars)]
-        # A rule may describe news although it is common by itself, if it is of the same hours.
-        hours = {hour for event in news for hour in event.hours}
-        able = [event for event in own if not event.is_recurring and hours.intersection(event.hours)] or own
-        best = min(able, key=_telling)
-        scores = [event.score / max(bars.get(event.group, 0), UNHEARD_OF) for event in news] or [best.score]
-        found.append((replace(best, score=max(scores)), bool(news)))
-    return found
+SCANS = Measure.NEIGHBOURS, Measure.PEERS, Measure.PROBES, Measure.TOUCHED
+FLOODS = Measure.PACKETS_RECEIVED, Measure.SOURCES  # Of one host, on a day without the table.
+OF_OPENS = Measure.OPENS_A_MINUTE, Measure.OPENS_RECEIVED
 
 
-def _by_time(events: Sequence[Event]) -> list[list[Event]]:
-    """Put each event with the most telling one that accounts for it. One that none does is an incident."""
+@dataclass(frozen=True)
+class Traffic:
+    """A suspect's packets in its hours."""
 
-    def accounts_for(lead: Event, event: Event) -> bool:
-        # These two count peers with a few packets each. A new neighbour may get any number.
-        is_light = lead.rule in ("new-peers", "thin") or (lead.is_sweep and event.has_old_peers)
-        is_light &= lead.peak == WHOLE_DAY != event.peak
-        is_more = is_light and event.rule == "packets" and event.excess > REPLY_TIMES * lead.value
-        return event.is_during(lead) and not is_more
+    sent: Way
+    received: Way
+    minutes: Way  # Of the end that gets its packets, from all sources.
 
-    def summed_by(event: Event) -> list[list[Event]]:
-        """Return the sweeps that a rule with a higher least size has only added up."""
-        sweeps = [own for own in incidents if own[0].rule == "new-neighbours" and own[0].is_during(event)]
-        hours = tuple(hour for own in sweeps for hour in own[0].hours)
-        return sweeps if event.rule == "new-peers" and event.is_during(replace(event, hours=hours)) else []
+    @property
+    def is_calling(self) -> bool | None:
+        """Whether the suspect opened the connections, if the handshakes tell."""
+        own, theirs = max(self.sent.opens, self.received.accepts), max(self.received.opens, self.sent.accepts)
+        return None if own == theirs else own > theirs
 
-    incidents = list[list[Event]]()
-    for event in sorted(events, key=lambda event: (_telling(event), -event.score)):
-        takers = [own for own in incidents if accounts_for(own[0], event)][:1] or summed_by(event)
-        for own in takers:
-            own.append(event)
-        if not takers:
-            incidents.append([event])
-    return incidents
+    @property
+    def may_be_answering(self) -> bool:
+        """Without flags or ports, a crowd that all sent packets too is taken to have called."""
+        return 2 * self.sent.blind > self.sent.packets and self.received.links >= ANSWERED * self.sent.links
 
+    @property
+    def unasked(self) -> int:
+        """The packets that it received, less the replies to its own requests."""
+        asked, got = self.sent.requests, self.received.replies
+        _, own, theirs = np.intersect1d(asked[:, 0], got[:, 0], assume_unique=True, return_indices=True)
+        replies = int(np.minimum(REPLIES * asked[own, 1], got[theirs, 1]).sum())
+        # The victim of reflected handshakes resets them, which is no request.
+        return max(self.received.packets - replies, self.received.accepts - FALL * self.sent.opens)
 
-def _sides(events: Sequence[Event]) -> Iterable[list[Event]]:
-    """Set a host's sweep apart from its other events. Its packets go with the strongest scan of the time."""
-    sides = defaultdict[bool, list[Event]](list)
-    for event in events:
-        scans = [e for e in events if e.rule in PEER_RULES and not set(e.hours).isdisjoint(event.hours)]
-        scans = [scan for scan in scans if event.has_inside_peers or not scan.is_sweep]
-        lead = max(scans, key=lambda scan: (not scan.is_recurring, scan.score), default=event)
-        sides[(event if event.rule in PEER_RULES else lead).is_sweep].append(event)
-    return sides.values()
+    @property
+    def burst(self) -> int:
+        """The packets by which its busiest minutes top its median one."""
+        counts = sorted(packets for packets, _ in self.minutes.minutes.values())
+        return sum(count - counts[len(counts) // 2] for count in counts if 2 * count > counts[-1])
 
-
-def _telling(event: Event) -> tuple[bool, bool, int]:
-    """Of the events of one address, the least by this key describes it best."""
-    is_change = kind_of(event) == "change"
-    return (
-        event.is_recurring,
-        is_change,
-        -1 if is_change and event.rule == "packets" else _RULES.index(event.rule),
-    )
+    @cached
+    def services(self) -> Words:
+        """Each with its packets, both ways."""
+        return summed(self.sent.requests, self.sent.replies, self.received.requests, self.received.replies)
 
 
-def causes(history: History, events: Sequence[Event], scanners: Sequence[Event], most: int) -> list[Event]:
-    """Return the events that no other explains. `scanners` are not listed, but may explain a change.
+@dataclass(frozen=True)
+class Incident:
+    kind: Kind
+    event: Event
+    traffic: Traffic
 
-    Only `most` carpets and scans are looked into, and one more to show that there were more.
-    """
-    events = sorted(events, key=lambda event: -event.score)
-    kinds = defaultdict[Kind | str, list[Event]](list)
-    for event in events:
-        kinds[event.rule if event.rule == "silence" else kind_of(event)].append(event)
-    bombed = [event for event in kinds["flood"] if event.is_prefix]
-    named = _carpets(history, bombed, most)
-    # A wide prefix would explain much that only happened beside the carpet.
-    carpets = [*named, *(event for event in bombed if event.bits == SUBNET.bits(len(event.address)))]
-    floods = [event for event in kinds["flood"] if not event.is_prefix]
-    floods = _unexplained(history, _outside(floods, carpets), carpets)
-    # The hosts of a swept subnet answer, which looks like a scan that they share.
-    alone = [event for event in kinds["scan"] if not event.is_prefix]
-    shared = [event for event in kinds["scan"] if event.is_prefix]
-    shared = _unexplained(history, shared, [event for event in (*alone, *scanners) if not event.is_prefix])
-    scans = sorted([*alone, *shared], key=lambda event: -event.score)
-    subnets = [*shared, *(e for e in kinds["change"] if e.is_prefix and not e.by_destination)]
-    # A flood explains its reflectors and its victims' replies, but not a host that tries its neighbours.
-    lateral = _outside([e for e in scans if _is_internal(e)], [e for e in shared if _is_internal(e)])
-    scans = _outside([event for event in scans if not _is_internal(event)], [*carpets, *subnets])
-    scans += (event for event in lateral if event.is_stranger)  # A forged source may lie inside.
-    scans = _unexplained(history, scans, [*carpets, *floods])
-    scans += (event for event in lateral if not event.is_stranger)
-    answers = {(flood.address, flood.answers, hour) for flood in floods for hour in flood.hours}
-    changes = [event for event in kinds["change"] if (event.address, event.value, event.peak) not in answers]
-    changes = _outside(changes, [*carpets, *subnets])
-    transfers = list(_transfers(kinds["transfer"], [*carpets, *floods], kinds["beacon"]))
-    changes = _unexplained(history, changes, [*carpets, *floods, *scans, *scanners, *_both_ends(transfers)])
-    trickles = [event for event in changes if event.peak == WHOLE_DAY]  # Beacons add up to no more than that.
-    changes = [event for event in changes if event.peak != WHOLE_DAY]
-    changes += _unexplained(history, trickles, _both_ends(kinds["beacon"]))
-    senders = [event for event in changes if event.is_prefix and not event.by_destination]
-    others = [event for event in changes if event.by_destination or not event.is_prefix]
-    settling = set(compress(scans, each(lambda event: _is_settling_in(history, event), scans[:most])))
-    return [
-        *named,
-        *floods,
-        *_without_strays([event for event in scans if event not in settling]),
-        *transfers,
-        *_beacons(kinds["beacon"], [*carpets, *floods, *_repeated([*scans, *scanners], kinds["beacon"])]),
-        *senders,
-        *_unexplained(history, others, senders),
-        *_silences(history, kinds["silence"]),
-    ]
+    @property
+    def victim(self) -> bytes:
+        return self.event.peer or self.event.host
 
 
-def _both_ends(links: Sequence[Event]) -> list[Event]:
-    return [*links, *(replace(link, address=link.peer) for link in links)]
+def suspect_of(event: Event) -> Suspect:
+    first, last = prefix_range(event.host, event.bits) if event.bits else (event.host, event.host)
+    side = event.has_inside_peers if event.measure in SCANS else None
+    return Suspect(first, last, event.hours, event.peer, event.port or None, side)
 
 
-def _repeated(scans: Sequence[Event], beacons: Sequence[Event]) -> list[Event]:
-    """Return the scans that have enough even links to consist of them."""
-    scans = [scan for scan in scans if scan.rule != "new-peers"]  # Its peers got less than any beacon sends.
-    ends = product(_both_ends(beacons), {scan.bits for scan in scans})
-    links = Counter(prefix_range(end.address, bits) for end, bits in ends if bits <= end.bits)
-    return [scan for scan in scans if links[scan.range] >= min(scan.excess / 2, MIN_PEERS)]
+def traffic_of(day: Day, suspects: Sequence[Suspect], inside: Addresses) -> list[Traffic]:
+    def turned(one: Suspect) -> Suspect:
+        """Rows of destinations have a link under its peer, and minutes have no other end."""
+        return Suspect(one.peer or one.first, one.peer or one.last, one.hours)
+
+    def read(section: Section) -> dict[int, Way]:
+        own = tuple(map(turned, suspects) if section.has_minutes else suspects)
+        rows = Addresses.of((one.first, one.last) for one in own).family(section.address_size)
+        describe = Describe(own, inside)
+        return describe.merge(day.reduce(section, describe, rows), section) if rows.count() else {}
+
+    sections = [*LINKS, *(own.minutes for own in LINKS[2:] if day.has_minutes)]
+    found = [*each(read, sections if suspects else []), {}, {}]
+    ways = [four | six for four, six in zip(found[:6:2], found[1:6:2], strict=True)]
+    for way in (way for own in ways for way in own.values()):
+        way.renumber(day.tap_numbers)
+    return [Traffic(*(way.get(at) or Way() for way in ways)) for at in range(len(suspects))]
 
 
-def _beacons(events: Sequence[Event], causes: Sequence[Event]) -> list[Event]:
-    """Drop each crowd of even links to or from a host or a prefix, in the hours of its flood or its scan.
-
-    A flood that has come back from the day before is no rise. Its victim was new, so it was listed then.
-    """
-    busy, crowds = defaultdict[Hashable, set[int]](set), defaultdict[Hashable, list[Event]](list)
-    for cause in causes:  # It may be too faint to stand out in its first hour and its last.
-        busy[cause.range].update(hour + step for hour in cause.hours for step in (-1, 0, 1))
-    for event, bits in product(events, {cause.bits for cause in causes}):
-        for way, end in enumerate((event.address, event.peer or b"") if bits <= event.bits else ()):
-            if busy[hub := prefix_range(end, bits)].issuperset(event.hours):
-                crowds[hub, way, event.is_inside, event.has_inside_peers].append(event)
-    dropped = {event for crowd in crowds.values() if len(crowd) > KNOWN_CALLERS for event in crowd}
-    returned = defaultdict[Hashable, list[Event]](list)
-    for event in filter(attrgetter("run"), events):
-        returned[event.peer].append(event)
-    dropped.update(*filter(_is_flood_sized, returned.values()))
-    return [event for event in events if event not in dropped]
+def _together(events: Iterable[Event], key: Callable[[Event], Hashable]) -> Iterator[list[Event]]:
+    """Group the events that have one key and share hours."""
+    groups = defaultdict[Hashable, list[list[Event]]](list)
+    for event in sorted(events, key=lambda event: event.hours):
+        own = groups[key(event)]
+        if own and event.hours[0] <= max(other.hours[-1] for other in own[-1]):
+            own[-1].append(event)
+        else:
+            own.append([event])
+    return (group for own in groups.values() for group in own)
 
 
-def _is_flood_sized(links: Sequence[Event]) -> bool:
-    is_heavy = len(links) > KNOWN_CALLERS and sum(link.value for link in links) >= MIN_PACKETS
-    return is_heavy or len(links) >= MIN_PEERS
+def _subject(event: Event) -> Hashable:
+    if event.peer:
+        return frozenset((event.host, event.peer)), event.is_news
+    if event.measure in SCANS:
+        return "scan", event.host, event.has_inside_peers, event.is_news
+    return event.measure.is_received or event.measure, event.host, event.bits, event.port, event.is_news
 
 
-def _without_strays(scans: Sequence[Event]) -> list[Event]:
-    """Drop the sweeps that are only the inside addresses which a scan of the whole internet came upon."""
-    outward = defaultdict[Hashable, list[Event]](list)
-    for scan in scans:
-        outward[scan.range] += [scan] * (not scan.is_sweep)
-
-    def targets(scan: Event) -> float:
-        return scan.excess / scan.days * (1 if scan.peak == WHOLE_DAY else len(scan.hours))
-
-    def is_stray(sweep: Event) -> bool:
-        return sweep.is_sweep and any(
-            set(sweep.hours) <= set(scan.hours) and targets(sweep) < CHANCE_SHARE * targets(scan)
-            for scan in outward[sweep.range]
-        )
-
-    return [scan for scan in scans if not is_stray(scan)]
-
-
-def _is_internal(event: Event) -> bool:
-    return event.is_inside and event.has_inside_peers
-
-
-def _outside(events: Sequence[Event], prefixes: Sequence[Event]) -> list[Event]:
-    """Drop the events that are no more than their share of one of a wider prefix, in the same hours."""
-    wider = defaultdict[tuple[bytes, int], list[Event]](list)
-    for prefix in prefixes:
-        wider[prefix.address, prefix.bits].append(prefix)
-    lengths = {prefix.bits for prefix in prefixes}
-
-    def is_part(event: Event, whole: Event) -> bool:
-        if not event.is_during(whole):
-            return False
-        if event.is_prefix or event.rule == "silence":
-            return True
-        hours = len(whole.hours) if event.peak == WHOLE_DAY != whole.peak else 1
-        total = whole.links if event.rule in PEER_RULES else whole.packets
-        return event.excess * whole.hosts <= SHARED_TIMES * total * hours * event.days
-
-    return [
-        event
-        for event in events
-        if not any(
-            is_part(event, whole)
-            for bits in lengths
-            if bits < event.bits
-            for whole in wider.get((prefix_range(event.address, bits)[0], bits), ())
-        )
-    ]
-
-
-def _unexplained(
-    history: History, events: Sequence[Event], others: Sequence[Event], day: int = 0
-) -> list[Event]:
-    """Drop the events that have half of their excess with the others' addresses, in those ones' hours."""
-    groups = defaultdict[Hashable, list[Event]](list)
-    for event in events if others else ():
-        groups[event.span, len(event.address), event.bits, event.by_destination].append(event)
-
-    def explained(own: list[Event]) -> list[Event]:
-        first, width, span = own[0], len(own[0].address), set(own[0].span)
-        if not (during := [other for other in others if not span.isdisjoint(other.hours)]):
-            return []
-        addresses = words_of(b"".join(event.address for event in own), width)
-        unique, which = np.unique(addresses, axis=0, return_inverse=True)
-        shared = span & {hour for other in during for hour in other.hours}
-        section, layers = section_of(first.address, first.by_destination), [history.during(shared, day)]
-        lengths = Lengths(min(first.bits, 32), first.bits)
-        rows = look_up(layers, section, unique, lengths, Addresses.of(e.range for e in during))[which.ravel()]
-        shares = np.where([event.rule in PEER_RULES for event in own], rows.degree[:, 0], rows.packets[:, 0])
-        return [
-            event for event, share in zip(own, shares, strict=True) if 2 * share * event.days > event.excess
+def _telling(events: Sequence[Event]) -> list[Event]:
+    """Return the events that say most of a subject. Each measure is listed before those that it explains."""
+    if pulses := [event for event in events if event.measure is Measure.PULSE]:
+        pulse = max(pulses, key=lambda event: (event.is_inside, event.value, event.host))
+        bursts = [
+            event
+            for event in events
+            if event not in pulses
+            if event.measure in (Measure.PORTS, Measure.BYTES)
+            or (event.peak is not None and event.value > RISE * pulse.value)
         ]
-
-    dropped = {event for own in each(explained, list(groups.values())) for event in own}
-    return [event for event in events if event not in dropped]
-
-
-def _carpets(history: History, events: Sequence[Event], most: int) -> list[Event]:
-    """Return one event for the prefixes of a /16 that are hit together, named by the hosts that were hit."""
-    targets = defaultdict[str, list[list[Event]]](list)
-    # A wide prefix or a whole day may hold several carpets, so those come last.
-    for event in sorted(events, key=lambda event: (event.peak == WHOLE_DAY, -event.bits, -event.score)):
-        near = targets[WIDER[-1].text(event.address)]
-        together = next((own for own in near if _is_together(own[0], event)), None)
-        near.append([event]) if together is None else together.append(event)
-
-    def lead(own: Sequence[Event]) -> Event:
-        return max(own, key=lambda event: (event.peak != WHOLE_DAY, event.score))
-
-    def to_read(own: Sequence[Event]) -> tuple[Section, tuple[int, ...], tuple[int, ...]]:
-        """Return the section, the hours, and those to compare them with."""
-        event = lead(own)
-        hit = [part.hours for one in targets[WIDER[-1].text(event.address)] for part in one]
-        calm = min(history.frame.full_hours, key=lambda hour: sum(hour in hours for hours in hit))
-        return section_of(event.address, True), event.span, event.span if history.like_day() else (calm,)
-
-    def all_named(carpets: Sequence[list[Event]]) -> Iterator[Event]:
-        section, span, before = to_read(carpets[0])
-        layers = [history.during(span), history.during(before, history.like_day())]
-        view = between(layers[0], section, Addresses.of(part.range for own in carpets for part in own))
-        hosts = concatenate(list(joined(view.reduce(section, Tabulate(), layers))))
-        for own in carpets:
-            yield named(own, hosts[Addresses.of(part.range for part in own).holds(hosts.addresses)])
-
-    def named(own: list[Event], hosts: Rows) -> Event:
-        event, width = lead(own), len(own[0].address)
-        now, before = hosts.degree.T
-        if not len(hit := hosts[now >= 2 * before + CARPET_LINKS]):
-            return event
-        # The internet's scanners add a few sources everywhere, so keep the hosts that got a real share.
-        gains = np.sort(hit.degree[:, 0])
-        middle = gains[np.cumsum(gains).searchsorted(gains.sum() // 2)]
-        shares = np.cumsum(np.minimum(hit.degree[:, 0], middle) * (SHARED_TIMES * hit.degree[:, 0] >= middle))
-        ends = shares.searchsorted([STRAY_SHARE * shares[-1], (1 - STRAY_SHARE) * shares[-1]])
-        first, last = (packed(hit.addresses[at]) for at in ends)
-        bits = min(
-            8 * width - (int.from_bytes(first) ^ int.from_bytes(last)).bit_length(), SUBNET.bits(width)
-        )
-        event = replace(event, address=prefix_range(first, bits)[0], bits=bits, score=own[0].score)
-        within = hosts[Addresses.of([event.range]).holds(hosts.addresses)]
-        (value, usual), links = within.packets.sum(axis=0).tolist(), int(within.degree[:, 0].sum())
-        is_part = 1 < len(event.span) < len(HOURS)
-        event = replace(event, packets=value, links=links, hosts=len(within), is_part=is_part)
-        hours = tuple(sorted({hour for part in own if part.peak != WHOLE_DAY for hour in part.hours}))
-        return replace(event, rule="packets", value=value, usual=usual, hours=hours or event.hours)
-
-    groups = [own for near in targets.values() for own in near]
-    groups.sort(key=lambda own: -max(part.score for part in own))
-    found = in_batches(all_named, map(_narrowest, groups[: most + 1]), to_read)
-    kept = defaultdict[str, list[Event]](list)  # A faint carpet's subnets stand out in different hours.
-    for event in sorted(found, key=lambda event: (event.bits, -event.score)):
-        wider = kept[WIDER[-1].text(event.address)]
-        wider += [event] * (not any(_is_within(event, whole) for whole in wider))
-    return [event for own in kept.values() for event in own]
+        is_stream = any(2 * len(event.hours) > len(pulse.hours) for event in bursts)
+        return [pulse] * (not is_stream) + (_telling(bursts) if bursts else [])
+    crowds = [event for event in events if event.measure is Measure.SOURCES]
+    if crowds and (events := [event for event in events if event not in crowds]):
+        return _with_crowds(_telling(events)[0], crowds)
+    events = events or crowds
+    best = max(event.score for event in events)
+    # Of a busy server's many measures, one may rise a little by chance.
+    clear = [event for event in events if event.measure is Measure.PORTS or FALL * event.score >= best]
+    first = min(clear, key=lambda event: (event.measure, -event.value))
+    hours = sorted({hour for event in events if event.measure is first.measure for hour in event.hours})
+    whole = replace(first, score=best, hours=tuple(hours), run=max(event.run for event in clear))
+    for back in events if first.measure in (Measure.BYTES, Measure.DATAGRAMS) else ():
+        # If the bulk turns round, as when an upload follows a download, each way has the hours that it leads.
+        if back.measure is first.measure and _leads(back, first) and _leads(first, back):
+            return [
+                part
+                for own, other in ((first, back), (back, first))
+                for part in own.within([hour for hour in own.hours if own.hourly[hour] > other.hourly[hour]])
+            ]
+    return [whole]
 
 
-def _narrowest(parts: Sequence[Event]) -> list[Event]:
-    """Return a carpet's events of the longest prefix length at which they have half of its rise."""
-    sums = Counter[tuple[int, str]]()
-    for part in parts:
-        sums[part.bits, part.rule] += part.excess
-    most = {rule: max(total for (_, own), total in sums.items() if own == rule) for _, rule in sums}
-    longest = max(bits for (bits, rule), total in sums.items() if 2 * total >= most[rule])
-    return [part for part in parts if part.bits == longest]
+def _with_crowds(flood: Event, crowds: Sequence[Event]) -> list[Event]:
+    """A flood lasts as long as its sources do, unless they are a trickle that it only interrupts."""
+    if crowds[0].peak is None:
+        apart = sum((own for own in episodes(crowds[0].hours) if not {*own} <= {*flood.hours}), ())
+        return [flood, *crowds[0].within(apart)] if 2 * len(flood.hours) <= len(apart) else [flood]
+    hours = {hour for own in crowds for hour in own.hours if FALL * own.hourly[hour] > own.value}
+    score = max(own.score for own in (flood, *crowds))
+    return [replace(flood, hours=tuple(sorted(hours.union(flood.hours))), score=score)]
 
 
-def _is_together(lead: Event, other: Event) -> bool:
-    """Whether two carpets of a /16 are one. The lead's peak is the period whose hosts will name both."""
-    is_alike = (lead.peak == WHOLE_DAY) == (other.peak == WHOLE_DAY)
-    return (is_alike and lead.is_during(other)) or _is_within(other, lead)
+def _leads(event: Event, other: Event) -> bool:
+    return event.peak is not None and event.value >= SURPRISE * other.hourly[event.peak]
 
 
-def _is_within(event: Event, lead: Event) -> bool:
-    """Whether their prefixes nest, and the event has its peak in the lead's hours."""
-    bits = min(lead.bits, event.bits)
-    is_nested = prefix_range(lead.address, bits) == prefix_range(event.address, bits)
-    return is_nested and event.is_during(lead) and (event.peak == WHOLE_DAY or lead.peak != WHOLE_DAY)
-
-
-def _transfers(events: Sequence[Event], floods: Sequence[Event], beacons: Sequence[Event]) -> Iterator[Event]:
-    """Drop the transfers that are part of a flood, or no more than a beacon's calls."""
-    calls = {frozenset((beacon.address, beacon.peer)): beacon for beacon in beacons}
-    victims = defaultdict[tuple[bytes, int], list[Event]](list)
-    for flood in floods:
-        victims[flood.address, flood.bits].append(flood)
-    lengths = {bits for _, bits in victims}
-    inbound = defaultdict[Hashable, list[int]](list)
-    for event in sorted(events, key=lambda event: -event.packets):
-        inbound[event.peer, event.peak].append(event.packets)
+def _without_explained_loads(events: Sequence[Event]) -> Iterator[Event]:
+    """A host's packets are an event only in the hours in which nothing else of it stands out."""
+    explained = {
+        (end, hour)
+        for event in events
+        if event.measure is not Measure.LOAD and not event.is_habit and (unit := UNITS[event.measure].hour)
+        for hour in event.hours
+        if event.hourly[hour] - event.usual >= SURPRISE * unit
+        for end in (event.host, event.peer)
+    }
     for event in events:
-        beacon = calls.get(ends := frozenset((event.address, event.peer or b"")))
-        most = 2 * (beacon.packets if event.peak == WHOLE_DAY else beacon.value) if beacon else 0
-        if beacon and event.packets <= most and event.is_during(beacon):
-            continue
-        keys = ((prefix_range(end, bits)[0], bits) for end in ends for bits in lengths if bits <= event.bits)
-        heaviest = sum(inbound[event.peer, event.peak][:KNOWN_CALLERS])
-        if not any(_is_of_flood(event, flood, heaviest) for key in keys for flood in victims.get(key, ())):
-            yield event
+        is_load = event.measure is Measure.LOAD
+        yield from event.within([h for h in event.hours if not (is_load and (event.host, h) in explained)])
 
 
-def _is_of_flood(transfer: Event, flood: Event, heaviest: int) -> bool:
-    """Whether a transfer, one of whose ends was flooded, may be the flood's packets or the replies.
+def one_each(events: Sequence[Event]) -> list[Event]:
+    """Return one event for each subject and stretch of time."""
+    groups = _together(_without_explained_loads(events), _subject)
+    told = [event for group in groups for event in _telling(group)]
+    news = defaultdict[Hashable, set[int]](set)
+    for event in told:
+        news[_subject(event)].update(event.hours)
+    told = [e for e in told if e.is_news or news[_subject(replace(e, is_news=True))].isdisjoint(e.hours)]
+    return [event for group in _together(told, _neighbourhood) for event in _as_prefix(group)]
 
-    `heaviest` is the sum of the few largest transfers to its peer at the same time.
+
+def _neighbourhood(event: Event) -> Hashable:
+    if event.measure.is_of_subnet:
+        return "flood", prefix_range(event.host, WIDEST[len(event.host)]), event.is_news
+    if event.measure is Measure.SENT or event.measure in SCANS or event.measure.is_received:
+        subnet = prefix_range(event.host, 24 if len(event.host) == 4 else 48)
+        kind = event.measure is Measure.SENT, event.measure.is_received
+        return kind, subnet, event.has_inside_peers, event.is_news
+    return event
+
+
+def _as_crowd(events: Sequence[Event]) -> Sequence[Event]:
+    """Join many neighbours that scan, or are flooded, unless they stand out from the others.
+
+    They may have the same peers, so the figures are those of the strongest.
     """
-    if 2 * len(set(transfer.hours) & set(flood.hours)) < len(transfer.hours):
-        return False
-    if flood.is_lopsided and 2 * transfer.packets > flood.excess:
-        return False
-    packets = flood.packets * (len(flood.hours) if transfer.peak == WHOLE_DAY else 1)
-    if transfer.address == flood.address and transfer.manner != "two-way" and flood.rule in PEER_RULES:
-        return transfer.packets * flood.links <= REPLY_TIMES * packets  # A crowd must not cover an upload.
-    if flood.rule in PEER_RULES and not flood.is_prefix:  # Its packets include the transfers'.
-        rest = (flood.packets if flood.peak == WHOLE_DAY else packets) - heaviest
-        return heaviest <= rest or transfer.packets * flood.links <= REPLY_TIMES * rest
-    return transfer.packets * max(flood.hosts, 1) <= SHARED_TIMES * packets
+    most = FALL * median(event.score for event in events)
+    alike = [event for event in events if event.score <= most]
+    if len({event.host for event in alike}) <= CROWD_LINKS:
+        return events
+    return [_joined(alike), *(event for event in events if event.score > most)]
 
 
-def _is_settling_in(history: History, event: Event) -> bool:
-    """Whether it is a newcomer, or somebody back from a holiday, who met the servers that everybody uses."""
-    if event.rule != "new-neighbours" or event.is_resident or event.run:
-        return False
-    section, day = section_of(event.address, False), history.during(event.hours)
-    view = between(day, section, Addresses.of([event.range]), history.frame.inside)
-    found = view.reduce(section, Compare(new=True, top=MAX_NEIGHBOURS), [day, history.earlier])
-    new = distinct(
-        [np.empty((0, section.words // 2 or 1), np.uint64), *(column_of(part.keys) for part in found)]
+def _joined(events: Sequence[Event]) -> Event:
+    """Return the strongest, with the prefix that holds them all, and all their hours."""
+    hosts = sorted({event.host for event in events})
+    bits = 8 * len(hosts[0]) - (int.from_bytes(hosts[0]) ^ int.from_bytes(hosts[-1])).bit_length()
+    return replace(
+        max(events, key=lambda event: event.score),
+        host=prefix_range(hosts[0], bits)[0],
+        bits=bits,
+        hours=tuple(sorted({hour for event in events for hour in event.hours})),
+        others=len(hosts) - 1,
     )
-    like = [history.views[history.like_day()]]
-    callers = look_up(like, section.transposed, new, Lengths(), history.frame.inside).degree
-    return bool((callers < KNOWN_CALLERS).sum() < MIN_NEW_NEIGHBOURS)
 
 
-def _silences(history: History, events: Sequence[Event]) -> list[Event]:
-    """A silent subnet explains its hosts, and a silent server those who talked to little else.
+def _as_prefix(events: Sequence[Event]) -> Sequence[Event]:
+    """Join flooded subnets, or many neighbours that do the same."""
+    if not (events[0].bits or events[0].measure is Measure.SENT):
+        return _as_crowd(events)
+    if len({event.host for event in events}) <= (1 if events[0].bits else FEW):
+        return events
+    whole = replace(_joined(events), value=sum(e.value for e in events), usual=sum(e.usual for e in events))
+    if all(event.measure is Measure.SUBNET_PACKETS for event in events):  # Their busiest hours may differ.
+        hourly = tuple(map(sum, zip(*{event.host: event.hourly for event in events}.values(), strict=True)))
+        peak = max(whole.hours, key=hourly.__getitem__)
+        whole = replace(whole, peak=peak, value=hourly[peak], hourly=hourly)
+    return [whole]
 
-    Of two hosts that sent each other as much, the counts don't say which failed, so both stay.
+
+def without_answers(
+    events: Sequence[Event], describe: Callable[[list[Suspect]], list[Traffic]]
+) -> list[Event]:
+    """Give each hour that a host's scan and its flood share to one of them. It is for days without the table.
+
+    There a flood's answers count as calls, and a scan's as a load, so each would take the other's hours in.
     """
-    left = sorted(events, key=lambda event: (not event.is_prefix, event.by_destination, -event.usual))
-    kept: list[Event] = []
-    while left and len(kept) < MAX_SILENT_CAUSES:
-        kept.append(cause := left.pop(0))
-        left = _outside(left, [cause])
-        lesser = [e for e in left if e.by_destination or e.value or e.is_prefix or 2 * e.usual < cause.usual]
-        explained = set(lesser) - set(_unexplained(history, lesser, [cause], history.like_day(cause.run)))
-        left = [event for event in left if event not in explained]
-    return kept + left
+    own = [event for event in events if event.measure in (*SCANS, *FLOODS)]
+    flooded = {(e.host, hour) for e in own if e.measure in FLOODS for hour in e.hours}
+    scanned = {(e.host, hour, e.has_inside_peers) for e in own if e.measure in SCANS for hour in e.hours}
+    long = {event.host for event in own if len(event.hours) > 1}
+    shared = sorted(key for key in scanned if key[:2] in flooded and key[0] in long)[:MAX_SUSPECTS]
+    traffic = describe([Suspect(host, host, (hour,), side=side) for host, hour, side in shared])
+    answering, asked = set[tuple[bytes, int]](), Counter[tuple[bytes, int]]()
+    for (host, hour, is_inward), one in zip(shared, traffic, strict=True):
+        if one.may_be_answering and not is_inward:
+            answering.add((host, hour))
+        else:
+            asked[host, hour] += REPLIES * one.sent.packets
+
+    def keeps(event: Event, hour: int) -> bool:
+        if event.measure in FLOODS:
+            return event.hourly[hour] > asked[event.host, hour]
+        return event.measure not in SCANS or event.has_inside_peers or (event.host, hour) not in answering
+
+    return [part for event in events for part in event.within([h for h in event.hours if keeps(event, h)])]
+
+
+def kind_of(event: Event, traffic: Traffic) -> Kind | None:
+    """Return what an event is, or None if its packets are only replies."""
+    measure, sent, received = event.measure, traffic.sent, traffic.received
+    if measure in (Measure.SERVED, Measure.SENT, Measure.LOAD):
+        return "service" if measure is Measure.SERVED else "change"
+    if measure in SCANS:
+        return None if traffic.may_be_answering and not event.has_inside_peers else "scan"
+    if measure in (Measure.PORTS, Measure.PULSE):
+        return None if traffic.is_calling is False else "scan" if measure is Measure.PORTS else "beacon"
+    if measure in OF_OPENS:  # A few calls from each of many inside hosts go to a service that has moved.
+        has_moved = 2 * received.inside > received.packets and SESSION * received.opens <= received.packets
+        return None if has_moved and event.value <= FALL * received.links else "flood"
+    if measure.is_received:
+        # One link that is answered has measures of its own.
+        is_exchange = 2 * received.heaviest > received.packets <= REPLIES * sent.packets
+        is_exchange &= measure is not Measure.SOURCES
+        # So has the site's own use of an outside server, if its opens haven't risen.
+        is_exchange |= not event.is_inside and 2 * received.inside > received.packets <= FALL * sent.packets
+        excess = max(event.value - event.usual, traffic.burst)
+        return "flood" if 2 * traffic.unasked >= excess and not is_exchange else None
+    hourly = sent.packets / len(event.hours)
+    if measure is Measure.OPENS:
+        if sent.packets >= SESSION * sent.opens and sent.opens <= MAX_GUESSES * len(event.hours):
+            return "guessing"
+        return "flood" if hourly >= FLOOD_PACKETS else "change"
+    is_unasked = REPLIES * received.packets < sent.packets and not _may_be_bulk(sent)
+    return "flood" if is_unasked and hourly >= FLOOD_PACKETS else "transfer"
+
+
+def _may_be_bulk(way: Way) -> bool:
+    return bool(way.blind) or (2 * way.tcp > way.packets and way.bytes > SMALL_BYTES * way.packets)
+
+
+def _room(carpet: Event) -> int:
+    """Return the links that one source could have with its subnets."""
+    return 256 * (1 + carpet.others * carpet.measure.is_of_subnet)
+
+
+def is_plain_flood(one: Incident) -> bool:
+    """Whether it is one even without the measures of sources, which may show a scan, guesses or an upload."""
+    sent, received = one.traffic.sent, one.traffic.received
+    if one.event.bits and received.links <= 2 * _room(one.event):
+        return False
+    is_of_sweep = 2 * sent.inside > sent.packets or not one.traffic.may_be_answering
+    if 2 * sent.blind > sent.packets and is_of_sweep and received.packets <= REPLIES * sent.packets:
+        return False
+    if 2 * received.heaviest < one.event.value:
+        return True
+    is_of_one_service = 2 * int(one.traffic.services[:, 1].max(initial=0)) > received.packets
+    has_sessions = 0 < SESSION * received.opens <= received.packets
+    return (
+        is_of_one_service
+        and not (has_sessions or _may_be_bulk(received))
+        and received.packets >= FLOOD_PACKETS
+    )
+
+
+def _is_due_to_scan(one: Incident, scan: Incident, crowd: int) -> bool:
+    """`crowd` counts the incidents like this one on the scanner's links."""
+    event, cause, received = one.event, scan.event, one.traffic.received
+    if (
+        one.kind == "beacon" and not cause.peer
+    ):  # A scan that is repeated has steady links, as have its answers.
+        if event.host == cause.host:
+            return event.has_inside_peers == cause.has_inside_peers and crowd > CROWD_LINKS
+        is_of_targets = event.is_inside == cause.has_inside_peers and 2 * crowd >= cause.value
+        return is_of_targets and one.traffic.is_calling is None
+    if event.measure in SCANS:  # A scan of random addresses reaches a few of the other side.
+        return cause.host == event.host and not cause.peer and cause.value >= STRAYS * event.value
+    if cause.peer:  # It finds old services, and is a load by itself.
+        is_load = one.kind == "flood" and 2 * scan.traffic.sent.packets > received.packets - event.usual
+        return event.host == cause.peer and not event.peer and (is_load or one.kind == "service")
+    if one.kind == "service":
+        ports = scan.traffic.services[:, 0] % (1 << PORT_BITS)  # Each is one more than its number.
+        return (
+            event.port + 1 in ports and cause.has_inside_peers and cause.is_inside == event.has_inside_peers
+        )
+    if one.kind == "flood" and event.bits:  # One source has all its links.
+        is_within = received.links <= 2 * min(scan.traffic.sent.links, _room(event))
+        return is_within and event.is_inside == cause.has_inside_peers
+    may_be_answers = event.measure not in OF_OPENS and event.value <= REPLIES * scan.traffic.sent.packets
+    return one.kind == "flood" and event.host == cause.host and may_be_answers
+
+
+def _is_due_to_flood(one: Incident, flood: Incident, crowd: int) -> bool:
+    """`crowd` counts the incidents like this one on the victim's links."""
+    event, cause = one.event, flood.event
+    if cause.bits:
+        if one.kind == "beacon":
+            is_within = prefix_range(event.host, cause.bits)[0] == cause.host
+            return is_within and one.traffic.is_calling is None and crowd > FEW
+        is_of_hosts = one.kind == "flood" and not event.measure.is_of_subnet and cause.measure.is_of_subnet
+        return is_of_hosts and prefix_range(one.victim, cause.bits)[0] == cause.host
+    if not event.peer or flood.victim not in (event.host, event.peer):
+        return False
+    if one.kind == "flood":
+        return one.victim == flood.victim and (
+            not cause.peer or (cause.value, cause.host) > (event.value, event.host)
+        )
+    if (is_calling := one.traffic.is_calling) is None:
+        return crowd > FEW
+    # An upload under cover of a flood is the victim's own call. Steady callers must be most of its sources.
+    is_part = one.kind != "beacon" or (crowd > FEW and 2 * crowd >= flood.traffic.received.links)
+    return is_part and is_calling != (event.host == flood.victim)
+
+
+def without_effects(incidents: Sequence[Incident]) -> list[Incident]:
+    """Drop the incidents that another has caused, and let one stand for a crowd of links."""
+    at_host, links = defaultdict[bytes, list[Incident]](list), defaultdict[Hashable, list[Incident]](list)
+    for one in incidents:
+        for end in filter(None, {one.event.host, one.event.peer}):
+            at_host[end] += [one] * (one.kind in ("scan", "flood"))
+            links[end, one.kind, one.event.is_news] += [one] * bool(one.event.peer)
+    carpets = [one for one in incidents if one.event.bits and one.kind == "flood"]
+    wide = carpets + [one for one in incidents if one.event.measure in SCANS]
+
+    def is_during(one: Incident, other: Incident) -> bool:
+        is_as_new = other.event.is_news or not one.event.is_news  # News is never put down to what is none.
+        is_beside = one is not other and len(one.event.host) == len(other.event.host)  # Of the same family.
+        return is_as_new and is_beside and not set(one.event.hours).isdisjoint(other.event.hours)
+
+    def crowd(one: Incident, end: bytes) -> list[Incident]:
+        return [one, *(own for own in links[end, one.kind, one.event.is_news] if is_during(one, own))]
+
+    @cache
+    def beacons_at(host: bytes, bits: int | None, sides: int, hours: tuple[int, ...]) -> Counter[int]:
+        """Count the steady links of a host or a prefix in some hours, by their calls an hour."""
+        first, last = prefix_range(host, bits or 8 * len(host))
+        found = Counter[int]()
+        for event in (own.event for own in incidents if own.kind == "beacon" and own.event.sort == sides):
+            if (first <= event.host <= last or event.peer == host) and not set(hours).isdisjoint(event.hours):
+                found[event.value] += 1 + event.others
+        return found
+
+    def like(one: Incident, cause: Incident) -> int:
+        """Count the links like this one at a scanner or a victim. A beacon's have about as many calls."""
+        if one.kind != "beacon":
+            return len(crowd(one, cause.victim)) if cause.kind == "flood" else 0
+        own, calls = (
+            one.event.value,
+            beacons_at(cause.victim, cause.event.bits, one.event.sort, cause.event.hours),
+        )
+        return sum(count for value, count in calls.items() if own <= RISE * value <= RISE**2 * own)
+
+    def is_effect(one: Incident) -> bool:
+        near = [*at_host[one.event.host], *at_host[one.victim]]
+        near += wide if one.kind in ("flood", "service") else carpets * (one.kind == "beacon")
+        return any(
+            (_is_due_to_scan if other.kind == "scan" else _is_due_to_flood)(one, other, like(one, other))
+            for other in near
+            if is_during(one, other)
+        )
+
+    kept, stood_for = list[Incident](), set[int]()
+    for one in sorted((one for one in incidents if not is_effect(one)), key=lambda one: -one.event.score):
+        if id(one) in stood_for:
+            continue
+        ends = (one.event.host, one.event.peer) if one.event.peer and one.kind != "beacon" else ()
+        if len(own := max((crowd(one, end) for end in ends), key=len, default=[])) > CROWD_LINKS:
+            stood_for.update(map(id, own))
+            one = replace(one, event=replace(one.event, others=len(own) - 1))
+        kept.append(one)
+    return kept

@@ -1,17 +1,17 @@
 """Which hours of a day can say what is usual: neither those of stray packets, nor only a flood's."""
 
-from collections.abc import Collection, Iterable, Sequence
-from math import inf
+from collections.abc import Sequence
+from datetime import date
 from statistics import median, median_high, median_low
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from hypersum.analysis.hunt.events import HOUR_RATIO
-from hypersum.periods import HOURS, WHOLE_DAY
+from hypersum.periods import HOURS
 from hypersum.plan.manifest import Manifest
 
+SATURDAY = 5
 FULL_SHARE = 4  # An hour or an earlier day with under a quarter of the usual traffic is no baseline.
 QUIET_RATIO = 4  # A tap is quiet with under a quarter of its usual hour,
 QUIET_PACKETS = 100  # if that has so many packets. With fewer, a silence may be chance.
@@ -21,36 +21,6 @@ PROVING_HOURS = 3  # So many show what a day is like. Fewer may be an event.
 EVENT_HOURS = 6  # On a small tap, so many hours of traffic may still be a flood.
 LASTING_HOURS = 4  # What is over sooner is a burst, such as a backup.
 TRICKLE_PACKETS = 10  # In an hour. With more, the tap may be small and sound.
-
-
-def ordinary_hours(
-    manifest: Manifest, other_days: Iterable[Manifest], before: int = len(HOURS)
-) -> tuple[int, tuple[int, ...]]:
-    """Return the packets of an ordinary hour, and the hours that have nearly as many or more."""
-    packets = {hour: period.packets for hour, period in manifest.periods.items() if hour != WHOLE_DAY}
-    begun = {hour: count for hour, count in packets.items() if hour <= before}
-    packets = {hour: count for hour, count in begun.items() if hour < before} or begun or packets
-    medians = [median_low(hourly_packets(other)) for other in other_days]
-    least = _above_strays(packets.values(), median_high(list(filter(None, medians)) or [0]))
-    usual = median_low([count for count in packets.values() if count >= least] or [*packets.values()] or [0])
-    return usual, tuple(hour for hour in sorted(packets) if packets[hour] * FULL_SHARE >= usual)
-
-
-def day_growth(estimate: float, manifest: Manifest, earlier: Manifest, full_hours: Iterable[int]) -> float:
-    """Return a day's traffic over an earlier day's. `estimate` comes from their ordinary hours.
-
-    An ordinary hour jumps from the night's to the day's when the busy hours become the majority,
-    so the growth is at most the day's packets over those that both days have, hour by hour.
-    """
-    now, then = hourly_packets(manifest), hourly_packets(earlier)
-    if not (shared := sum(map(min, now, then))):
-        return estimate
-    growth = min(estimate, sum(now) / shared)
-    if growth <= FULL_SHARE:
-        return growth
-    # A flood raises both figures, but leaves most full hours of traffic as they were.
-    ratios = [now[h] / then[h] if then[h] else inf for h in full_hours if now[h] >= STRAY_PACKETS]
-    return min(growth, max(median_high(ratios or [growth]), 1))
 
 
 def tap_hour(packets: Sequence[int]) -> float:
@@ -110,7 +80,10 @@ def tap_profile(today: Sequence[int], earlier: Sequence[Sequence[int]]) -> NDArr
 
 def without_strays(packets: Sequence[int]) -> list[int]:
     """Return each hour's packets, or 0 for an hour of strays, where no other day says what is usual."""
-    least = _above_strays(list(filter(None, packets)), 0)
+    large, heard = [count for count in packets if count >= STRAY_PACKETS], sum(map(bool, packets))
+    if not large or heard - len(large) >= 0.75 * len(HOURS):  # A small network, and perhaps an event.
+        return list(packets)
+    least = min(STRAY_PACKETS, median_low(large) / STRAY_SHARE)
     return [count if count >= least else 0 for count in packets]
 
 
@@ -121,16 +94,25 @@ def _without_bursts(days: NDArray[np.float64]) -> NDArray[np.float64]:
     return np.asarray(sliding_window_view(padded, LASTING_HOURS, axis=1).max(axis=2))
 
 
-def _above_strays(counts: Collection[int], typical: int) -> float:
-    """Return the least packets of an hour that counts. `typical` is an hour of the other days, or 0."""
-    if typical:  # No flood of this day can move it.
-        is_alike = sum(count * FULL_SHARE >= typical for count in counts) >= PROVING_HOURS
-        return typical / (HOUR_RATIO if is_alike else STRAY_SHARE)
-    large = [count for count in counts if count >= STRAY_PACKETS]
-    if not large or len(counts) - len(large) >= 0.75 * len(HOURS):  # A small network, and perhaps an event.
-        return 0
-    return min(STRAY_PACKETS, median_low(large) / STRAY_SHARE)
-
-
 def hourly_packets(manifest: Manifest) -> list[int]:
     return [manifest.periods[hour].packets if hour in manifest.periods else 0 for hour in HOURS]
+
+
+def weekday(day: str) -> int:
+    return date.fromisoformat(day).weekday()
+
+
+def is_weekend(day: str) -> bool:
+    return weekday(day) >= SATURDAY
+
+
+def sizes_beside(manifest: Manifest, earlier: Sequence[Manifest]) -> list[float]:
+    """Return each earlier day's traffic as a share of this day's median hour, which no flood can move."""
+    usual = max(median_low(hourly_packets(manifest)), 1)
+    return [sum(hourly_packets(old)) / len(HOURS) / usual for old in earlier]
+
+
+def heard_hours(manifests: Sequence[Manifest]) -> NDArray[np.bool_]:
+    """Mark each day's hours that were captured. The others have next to nothing."""
+    packets = np.array([without_strays(hourly_packets(one)) for one in manifests], float)
+    return np.asarray(STRAY_SHARE * packets > np.median(packets, axis=0))

@@ -7,9 +7,9 @@ from datetime import date
 from pathlib import Path
 from typing import NamedTuple, get_args
 
-from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.hunt.findings import Direction, Finding, Kind
-from hypersum.analysis.notation import Range, parse_range
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.notation import Range, parse_range
 from hypersum.errors import HypersumError
 
 COLUMNS = ["kind", "address", "peer", "until"]
@@ -85,11 +85,7 @@ def _dismissal(kind: str, address: str, peer: str, until: str) -> Dismissal:
             f"{kind[:80]!r} is no kind of finding: write {','.join(COLUMNS)}, with one of {kinds}"
         )
     direction = peer.lower() if peer.lower() in get_args(Direction) else None
-    if kind == "contact" and direction in ("inbound", "outbound"):
-        raise HypersumError(
-            f"a contact is never {direction}, since packets don't show who called: name its peer, or none"
-        )
-    if peer and not direction and kind not in ("transfer", "beacon", "contact"):
+    if peer and not direction and kind not in ("transfer", "beacon", "contact", "guessing"):
         raise HypersumError(
             f"a {kind} has no peer: the third column may hold a direction, and the fourth a date"
         )

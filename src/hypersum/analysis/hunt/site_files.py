@@ -8,11 +8,11 @@ from stat import S_ISREG
 from threading import Lock
 from typing import Generic, TypeVar
 
-from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.hunt.history import Note
+from hypersum.analysis.hunt.findings import Note
 from hypersum.analysis.hunt.site import Known, Site
 from hypersum.analysis.lists.cells import is_entries
 from hypersum.analysis.lists.reader import split_choice
+from hypersum.analysis.shared.addresses import Addresses
 from hypersum.errors import HypersumError
 from hypersum.paths import is_file
 

@@ -7,24 +7,25 @@ from math import log10
 import numpy as np
 from msgspec.structs import replace
 
-from hypersum.analysis.addresses import Words
-from hypersum.analysis.hunt.events import ONGOING_DAYS, Event, Floats, Marks, episodes, is_early, near
+from hypersum.analysis.hunt.episodes import ONGOING_DAYS, episodes, goes_on, is_early
 from hypersum.analysis.hunt.findings import Finding, command, finding_id, numbered
-from hypersum.analysis.hunt.history import is_weekend, weekday
+from hypersum.analysis.hunt.measures import Floats, Marks
 from hypersum.analysis.hunt.ordinary import (
     PROVING_HOURS,
     QUIET_PACKETS,
     QUIET_RATIO,
     STRAY_SHARE,
     TRICKLE_PACKETS,
+    is_weekend,
     tap_days,
     tap_hour,
     tap_profile,
     tap_usual,
+    weekday,
     without_strays,
 )
-from hypersum.analysis.hunt.rules import SILENT_TOTAL
-from hypersum.analysis.times import hours_text
+from hypersum.analysis.shared.addresses import Words
+from hypersum.analysis.shared.times import hours_text
 from hypersum.periods import DAY_S, HOURS, WHOLE_DAY, start_s
 from hypersum.plan.manifest import Manifest
 
@@ -58,8 +59,11 @@ def tap_outages(
 
         def named(one: Finding) -> Finding:
             eve = lasting.get(one.address)
-            goes_on = eve and one.hours[0] + len(HOURS) in near(eve.hours)
-            if eve and goes_on and age(since := eve.since or eve.day) - age(own.day) <= ONGOING_DAYS:
+            if (
+                eve
+                and goes_on(eve.hours, one.hours)
+                and age(since := eve.since or eve.day) - age(own.day) <= ONGOING_DAYS
+            ):
                 return replace(one, id=eve.id, since=since, why=f"{one.why}; it began on {since}")
             counts[one.id] += 1
             return replace(one, id=numbered(one.id, counts[one.id]))
@@ -70,24 +74,6 @@ def tap_outages(
         return (start_s(manifest.day) - start_s(day)) // DAY_S
 
     return of_day(manifest, past)
-
-
-def may_hide(quiet: Sequence[Finding], earlier: Sequence[Manifest], silence: Event) -> bool:
-    """Whether quiet taps have half of a silence's hours, and lack half as many packets as it does."""
-
-    def usual(tap: Finding) -> int:
-        """Its `baseline` shrinks on a holiday, but a silence's doesn't."""
-        days = (old.taps[tap.address].packets for old in earlier if tap.address in old.taps)
-        return max([tap.baseline, *(sum(own[hour] for hour in tap.hours) for own in days)])
-
-    hours = set(silence.hours)
-    during = [tap for tap in quiet if not hours.isdisjoint(tap.hours)]
-    during = [tap for tap in during if not tap.recurring or (tap.since and silence.run)]
-    shared = hours.intersection(hour for tap in during for hour in tap.hours)
-    lacking = sum(usual(tap) - tap.value for tap in during)
-    return 2 * len(shared) >= len(hours) and 2 * lacking >= silence.score * SILENT_TOTAL * len(shared) / len(
-        hours
-    )
 
 
 def _for_taps(day: str, comparable: Sequence[str]) -> Sequence[str]:

@@ -7,8 +7,8 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from hypersum.analysis.rows import join, mask_of
-from hypersum.analysis.selection import Rollup
+from hypersum.analysis.shared.rows import join, mask_of
+from hypersum.analysis.shared.selection import Rollup
 from hypersum.capture.census import WINDOW_PACKETS
 from hypersum.capture.compression import Chunk
 from hypersum.capture.cursor import Column, Packets, describe

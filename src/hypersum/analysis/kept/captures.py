@@ -9,15 +9,15 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from hypersum.analysis.job import Job
+from hypersum.analysis.jobs.job import Job
 from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.kept.jobs import Collector, Outcome, ReadPieces, Run, Share
 from hypersum.analysis.kept.order import Capture, files_of
 from hypersum.analysis.kept.planning import Plan, Plans, Scope
-from hypersum.analysis.receipts import Receipts
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.sites import Here
-from hypersum.analysis.threads import each
+from hypersum.analysis.reader.receipts import Receipts
+from hypersum.analysis.reader.sites import Here
+from hypersum.analysis.shared.selection import Selection
+from hypersum.analysis.shared.threads import each
 from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.forks import Lock
 from hypersum.periods import start_s
@@ -149,7 +149,7 @@ class Kept:
         day, listed, receipt = self._receipt(share.capture)
         own = receipt.segment.pieces[receipt.segment.piece_reaching(share.end)].census
         try:
-            return listed.use_or_compacted(receipt, read)
+            return listed.or_in_a_copy(listed.use_or_compacted, receipt, read)
         except HypersumError as error:
             origin = receipt.segment.origin
             raise error if origin in str(error) else type(error)(f"{origin}: {error}") from None

@@ -10,7 +10,7 @@ import numpy as np
 from msgspec import Meta, Struct
 from numpy.typing import NDArray
 
-from hypersum.analysis.services import PROTOCOLS
+from hypersum.analysis.shared.services import PROTOCOLS
 from hypersum.capture.cursor import TRANSPORT_MASK, TRANSPORT_SHIFTS
 from hypersum.errors import HypersumError
 from hypersum.forks import cached

@@ -1,12 +1,12 @@
-"""Count the kept captures again, by address, port, protocol, tap or time."""
+"""Count the kept captures again by address, port, protocol, tap or time, or else ask the table."""
 
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from functools import cache, partial
 from itertools import islice, pairwise
-from typing import Any
+from typing import Any, cast, get_args
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,16 +29,15 @@ from hypersum.analysis.kept.jobs import Run
 from hypersum.analysis.kept.reading import Reading, twice_if_need_be
 from hypersum.analysis.kept.resuming import resumed
 from hypersum.analysis.query import breakdown
-from hypersum.analysis.rows import column_of, row_of
-from hypersum.analysis.services import PROTOCOLS
-from hypersum.analysis.sites import Here
-from hypersum.analysis.threads import each
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.sites import Here
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.rows import column_of, row_of
+from hypersum.analysis.shared.services import PROTOCOLS
+from hypersum.analysis.shared.threads import each
 from hypersum.capture.cursor import TRANSPORT_MASK, TRANSPORT_SHIFTS
-from hypersum.errors import HypersumError, InvariantError
+from hypersum.errors import Denied, HypersumError, InvariantError, NotFound
 from hypersum.matrix.cells import Words
 from hypersum.matrix.keys import Section, reason_text
-from hypersum.periods import HOURS
 
 VALUES = ("packets", "bytes", "first", "last")
 FETCHED_BYTES = 64 << 20  # Of ranked rows that wait to be merged.
@@ -75,41 +74,81 @@ def parse_fields(items: str | Iterable[str]) -> tuple[str, ...]:
     return tuple(dict.fromkeys(names))
 
 
-def _is_stored(view: View, by: Sequence[str], conditions: Conditions) -> bool:
-    """Whether stored services answer it. They have no times, so they are asked for, or captures are gone."""
-    chosen = view.selection
-    suffices = {*by} <= {*breakdown.FIELDS} and conditions == Conditions(conditions.protocols)
-    suffices &= len(chosen.hours) == len(HOURS) and not (chosen.taps or chosen.of_bytes or chosen.cut)
-    if "service" not in by and chosen.service is None:
-        is_whole = not view.where(min_packets=1).lack_of_bytes
-        return suffices and is_whole and any(manifest.expired for manifest in view.manifests.values())
-    if not suffices:
-        raise HypersumError(
-            "services are kept for whole days, by src, dst and proto: for anything else, go by ports"
-        )
-    return True
+def _needs_table(view: View, by: Sequence[str], sort: breakdown.Sort) -> bool:
+    return "service" in by or not view.selection.is_of_all_packets or sort not in get_args(Sort)
+
+
+def _table_will_do(view: View, by: Sequence[str], conditions: Conditions) -> bool:
+    """Its minutes have no destination for unaddressed packets, so those need a selected one."""
+    is_whole = view.selection.filter.dst is not None or not {"dst", "minute"} <= {*by}
+    return is_whole and breakdown.is_stored(view, by, conditions)
+
+
+def prepared(view: View, by: Sequence[str], conditions: Conditions, sort: breakdown.Sort | None) -> View:
+    """Move a view that nobody has read to snapshots with their tables, where the drill will need those."""
+    if not _table_will_do(view, by, conditions):
+        return view
+    needs_table = _needs_table(view, by, sort or view.selection.column)
+    return view.completed(may_move=True, only_expired=not needs_table)
 
 
 @contextmanager
 def drill(
-    view: View, by: Sequence[str], conditions: Conditions, sort: Sort = "packets", top: int | None = None
+    view: View,
+    by: Sequence[str],
+    conditions: Conditions,
+    sort: breakdown.Sort | None = None,
+    top: int | None = None,
 ) -> Iterator[Drilled]:
-    """The rows can be read until the block ends. Raises NotFound if a capture that matters is gone."""
+    """The rows can be read until the block ends. Raises NotFound if a capture that matters is gone.
+
+    They are sorted by the view's column unless told otherwise. The table has no first and last times, so it
+    answers only what the captures can't.
+    """
     if top is not None and not 0 < top < 2**63:
         raise HypersumError(f"-n {top}: ask for at least one row, or leave it out for all")
-    if _is_stored(view, by, conditions):
-        stored = breakdown.Breakdown(view, by, conditions.protocols)
-        batches = stored.ranked(sort, top)
-        untimed = (own | {name: [None] * len(own["bytes"]) for name in VALUES[2:]} for own in batches)
-        yield Drilled(untimed, stored.count, stored.packets)
+    sort, will_do = sort or view.selection.column, _table_will_do(view, by, conditions)
+    if _needs_table(view, by, sort):
+        if not will_do:
+            raise HypersumError(
+                "services, other counts, opens and accepts are only in the table, which has "
+                f"{', '.join(breakdown.FIELDS)}, and minutes by tap or of a selected destination: "
+                "for anything else, go by ports and sort by packets or bytes"
+            )
+        yield _from_table(view, by, conditions, sort, top)
         return
+    will_do = will_do and not breakdown.lack_of(view, by, conditions)
+    with ExitStack() as stack:
+        found, are_gone = None, all(0 < one.cutoff <= one.expired for one in view.manifests.values())
+        with suppress(*[NotFound, Denied] * will_do):
+            if not (will_do and are_gone):
+                found = stack.enter_context(_from_captures(view, by, conditions, cast(Sort, sort), top))
+        yield found or _from_table(view, by, conditions, sort, top)
+
+
+def _from_table(
+    view: View, by: Sequence[str], conditions: Conditions, sort: breakdown.Sort, top: int | None
+) -> Drilled:
+    stored = breakdown.Breakdown(view, by, conditions, sort, top)
+    batches = stored.batches()
+    untimed = (own | {name: [None] * len(own["bytes"]) for name in VALUES[2:]} for own in batches)
+    return Drilled(untimed, stored.count, stored.packets)
+
+
+@contextmanager
+def _from_captures(
+    view: View, by: Sequence[str], conditions: Conditions, sort: Sort, top: int | None
+) -> Iterator[Drilled]:
     fields = tuple(FIELDS[FIELDS.index(name)] for name in by)
     group, min_packets = Group(fields, view.selection.rollup), view.selection.min_packets
 
     def work() -> list[Added]:
         (found := reading.read(group)).require_all()
         ranked = _add(
-            reading.site, group, found.runs, partial(Rank, sort=sort, top=top, min_packets=min_packets)
+            reading.site,
+            group,
+            found.runs,
+            partial(Rank, sort=sort, top=top, min_packets=min_packets),
         )
         if (packets := sum(part.packets for part in ranked)) != found.chosen:
             raise InvariantError(f"{found.chosen:,} packets were read, and their rows add up to {packets:,}")

@@ -14,7 +14,7 @@ from typing import Annotated, Literal, get_args
 import numpy as np
 from msgspec import Meta, Struct
 
-from hypersum.analysis.job import Job
+from hypersum.analysis.jobs.job import Job
 from hypersum.analysis.kept.batches import Batch
 from hypersum.analysis.kept.jobs import (
     Chosen,
@@ -26,7 +26,7 @@ from hypersum.analysis.kept.jobs import (
     require_room,
     unpacked,
 )
-from hypersum.analysis.selection import Count, Lengths, Rollup
+from hypersum.analysis.shared.selection import Count, Lengths, Rollup
 from hypersum.capture.census import WINDOW_PACKETS
 from hypersum.capture.cursor import TRANSPORT_MASK, TRANSPORT_SHIFTS
 from hypersum.capture.window import SECTIONS
@@ -36,7 +36,7 @@ from hypersum.native import _loops
 from hypersum.protocol.jobs import JobSite
 
 Field = Literal["src", "dst", "sport", "dport", "proto", "tap", "hour", "minute"]
-Sort = Literal["packets", "bytes"]
+Sort = Literal["packets", "bytes", "time"]
 FIELDS: tuple[Field, ...] = get_args(Field)
 
 TABLE_ROWS = 400_000  # Of up to 80 bytes, in each section.
@@ -44,7 +44,7 @@ BUCKET_BITS = 5
 MAX_DEPTH = 12  # Of the tree, by which the hash has no bits left.
 MERGE_BYTES, MERGE_RUNS = 48 << 20, 128  # The most that one job adds, unpacked.
 TAP_SHIFT = 40  # Minutes since 1970 take the bits below.
-# A ranked row: the complement of what it is sorted by, the section, four words of addresses, the word of
+# A ranked row: its first time or the complement of a sum, the section, four words of addresses, the word of
 # the tap and the time, that of the transport, and the four values. So rows sort as lists do.
 RANKED_WORDS = 12
 RANKED_ROWS = 1 << 16  # In a run, which takes 6 MB.
@@ -168,7 +168,8 @@ class Rank(Job[Added], frozen=True):
             count += len(rows)
             addresses, labels, transport = self.group.words(section)
             places = [*range(2, 2 + addresses), *[6] * labels, *[7] * transport, 8, 9, 10, 11]
-            columns = [~rows[:, -4 if self.sort == "packets" else -3], *rows[:, :-4].T]
+            lead = rows[:, -2] if self.sort == "time" else ~rows[:, -4 if self.sort == "packets" else -3]
+            columns = [lead, *rows[:, :-4].T]
             order = _least(columns, len(rows) if self.top is None else self.top)
             for start in range(0, len(order), RANKED_ROWS):
                 site.pause()

@@ -12,18 +12,17 @@ import zstandard
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from hypersum.analysis.job import Job
+from hypersum.analysis.jobs.job import Job
+from hypersum.analysis.jobs.key_spans import Span
+from hypersum.analysis.jobs.scan_plans import MAX_SPANS, spans_of
 from hypersum.analysis.kept.batches import Batch, with_frames, without_frames
 from hypersum.analysis.kept.conditions import Conditions
-from hypersum.analysis.rows import filtered, passing
-from hypersum.analysis.scan import Span
-from hypersum.analysis.scan_plans import MAX_SPANS, spans_of
-from hypersum.analysis.selection import Count, Filter
-from hypersum.analysis.threads import each
+from hypersum.analysis.shared.rows import filtered, passing
+from hypersum.analysis.shared.selection import Count, Filter
+from hypersum.analysis.shared.threads import each
 from hypersum.capture.compression import Chunk
 from hypersum.capture.cursor import Column, Packets, read_packets
 from hypersum.capture.holes import Holes, is_in
-from hypersum.capture.streams import CHUNK_BYTES
 from hypersum.errors import Corrupt, HypersumError, NotFound, Refused, Unavailable
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.tile import decode
@@ -255,10 +254,10 @@ class Probe(Job[list[int | None]], frozen=True):
 def _batches(site: JobSite, stretch: Stretch, *, needs_frames: bool) -> Iterator[Batch]:
     if needs_frames:
         return with_frames(_packets(site, stretch, FRAMES_CHUNK_BYTES))
-    return without_frames(_packets(site, stretch, CHUNK_BYTES))
+    return without_frames(_packets(site, stretch))
 
 
-def _packets(site: JobSite, stretch: Stretch, chunk_bytes: int) -> Iterator[Packets]:
+def _packets(site: JobSite, stretch: Stretch, chunk_bytes: int | None = None) -> Iterator[Packets]:
     """Raises NotFound, at the latest after the last, unless they are the packets that were counted."""
     last, share, identity = isinstance(stretch.source, bytes) or stretch.source.last, stretch.share, b""
     with site.open(stretch.source) as (stream, carry), suppress(Refused):

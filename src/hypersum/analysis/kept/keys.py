@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from hypersum.analysis.kept.batches import Batch
 from hypersum.analysis.kept.jobs import Chosen, Collector, Output, Run, packed, unpacked
-from hypersum.analysis.selection import Count, Rollup
+from hypersum.analysis.shared.selection import Count, Rollup
 from hypersum.capture.cursor import Column
 from hypersum.matrix.cells import Words
 from hypersum.matrix.keys import Section, addressed_sections

@@ -6,10 +6,10 @@ from itertools import groupby
 import numpy as np
 from msgspec import Struct
 
-from hypersum.analysis.job import Job
+from hypersum.analysis.jobs.job import Job
 from hypersum.analysis.kept.batches import Batch
 from hypersum.analysis.kept.jobs import HOUR_US, Chosen, Collector, Output, require_room
-from hypersum.analysis.threads import each
+from hypersum.analysis.shared.threads import each
 from hypersum.capture.census import LEAF_WINDOWS, WINDOW_PACKETS
 from hypersum.capture.cursor import Column
 from hypersum.errors import Corrupt, NotFound, Unavailable

@@ -17,12 +17,12 @@ import numpy as np
 from msgspec import Meta, Struct
 from numpy.typing import NDArray
 
-from hypersum.analysis.job import Job
+from hypersum.analysis.jobs.job import Job
 from hypersum.analysis.kept import keys
 from hypersum.analysis.kept.jobs import Output, Run
 from hypersum.analysis.kept.keys import Marks, PacketKeys, Timed, peak_ends, read_with_times, without_times
-from hypersum.analysis.selection import Count
-from hypersum.analysis.threads import each
+from hypersum.analysis.shared.selection import Count
+from hypersum.analysis.shared.threads import each
 from hypersum.errors import HypersumError
 from hypersum.protocol.jobs import JobSite
 

@@ -17,7 +17,7 @@ from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.kept.jobs import Chosen, Collector, Output, Run, packed, unpacked
 from hypersum.analysis.kept.reading import Reading, twice_if_need_be
 from hypersum.analysis.kept.resuming import resumed
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
 from hypersum.capture.evidence import CAPTURE, COLUMNS, INDEX, SIZE, Copies, PcapngWriter
 from hypersum.capture.threads import in_order
 from hypersum.errors import InvariantError, NotFound, Unavailable

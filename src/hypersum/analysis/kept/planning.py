@@ -11,7 +11,8 @@ from typing import ClassVar, Generic
 from msgspec import Struct
 from msgspec.structs import replace
 
-from hypersum.analysis.job import Job
+from hypersum.analysis.jobs.job import Job
+from hypersum.analysis.jobs.teams import Cores, Errand, try_errands
 from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.kept.jobs import (
     MAX_PIECES,
@@ -26,8 +27,7 @@ from hypersum.analysis.kept.jobs import (
     read_all,
 )
 from hypersum.analysis.kept.order import Capture
-from hypersum.analysis.selection import Count, Filter
-from hypersum.analysis.teams import Cores, Errand, try_errands
+from hypersum.analysis.shared.selection import Count, Filter
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.capture.holes import within
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
@@ -155,7 +155,7 @@ class Plan(Job[Plans], frozen=True):
         return replace(plans, runs=output.runs, strays=[piece.stretch.share for piece in dealt[-1]])
 
     def _receipts(self, site: JobSite) -> Iterator[tuple[int, Receipt]]:
-        listed = records.listed_between(site.part(self.listed.part), *self.places)
+        listed = records.listed_between(records.list_from(map(site.part, self.listed.parts)), *self.places)
         if len(listed) != self.places[1] - self.places[0]:
             raise Corrupt(f"{self.listed.part.ref.blob} lists fewer receipts than its manifest says")
         for number, receipt in enumerate(listed, self.number + self.places[0]):

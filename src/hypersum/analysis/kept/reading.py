@@ -8,13 +8,12 @@ from hypersum.analysis.kept.captures import Found, Kept
 from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.kept.jobs import Collector, Outcome
 from hypersum.analysis.kept.planning import ReadPlans
-from hypersum.analysis.selection import Filter, Rollup
-from hypersum.analysis.sites import open_site
-from hypersum.analysis.threads import each
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.sites import open_site
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Filter, Rollup
+from hypersum.analysis.shared.threads import each
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import InvariantError, Unavailable
-from hypersum.store.source import Source
 
 T = TypeVar("T")
 
@@ -25,7 +24,7 @@ class Reading(Kept):
     def __init__(self, view: View, conditions: Conditions | None = None) -> None:
         view.require_all_links("the kept captures can't be read")
         view.require_packets()
-        source, self._view = all_taps(view), view
+        source, self._view = view.store, view
         super().__init__(source, open_site(source), view.selection, view.manifests, conditions)
 
     def __enter__(self) -> Self:
@@ -71,11 +70,6 @@ class Reading(Kept):
         hours = (tuple(sorted(hour % 24 for hour in scope.hours)) for scope in self._scopes)
         parts = [cells.where(days=(day,), hours=own) for day, own in zip(days, hours, strict=True) if own]
         return sum(each(lambda part: part.totals().packets, parts))
-
-
-def all_taps(view: View) -> Source:
-    """Return the store itself, where a view of some taps has only a stand-in."""
-    return getattr(view.source, "all_taps", view.source)
 
 
 def twice_if_need_be(work: Callable[[], T]) -> T:

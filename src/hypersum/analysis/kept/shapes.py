@@ -15,14 +15,14 @@ import numpy as np
 from msgspec import Meta, Struct
 from msgspec.structs import astuple
 
-from hypersum.analysis.job import Job
+from hypersum.analysis.jobs.job import Job
+from hypersum.analysis.jobs.reductions import Histogram
 from hypersum.analysis.kept.jobs import Output, Run, read_all, read_slices, require_room
 from hypersum.analysis.kept.keys import RUN_BYTES, SOURCES, PacketKeys
 from hypersum.analysis.query.distributions import NAMES, Distribution, fitted
 from hypersum.analysis.query.stats import Stats
-from hypersum.analysis.reductions import Histogram
-from hypersum.analysis.rows import rows_of
-from hypersum.analysis.selection import Count
+from hypersum.analysis.shared.rows import rows_of
+from hypersum.analysis.shared.selection import Count
 from hypersum.errors import HypersumError
 from hypersum.matrix.add import sum_tiles
 from hypersum.matrix.cells import Cells, Words, add, concatenate, count_packets, sample_keys, transpose

@@ -7,7 +7,8 @@ from typing import Annotated, Any, ClassVar
 
 from msgspec import Meta
 
-from hypersum.analysis.job import Job
+from hypersum.analysis.jobs.job import Job
+from hypersum.analysis.jobs.teams import Cores, Errand, try_errands, unless_lost
 from hypersum.analysis.kept.jobs import Output, Run
 from hypersum.analysis.kept.shapes import (
     AddBlock,
@@ -20,7 +21,6 @@ from hypersum.analysis.kept.shapes import (
     Size,
     Strip,
 )
-from hypersum.analysis.teams import Cores, Errand, try_errands, unless_lost
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import LAST, Section
 from hypersum.plan import records

@@ -1,4 +1,4 @@
-"""The matrices of some taps alone. None is stored, so the nodes add up those taps' leaves.
+"""The days of some taps alone. A day's table has their cells, and without one the nodes add up their leaves.
 
 A period is added when it is first read, into tiles of scratch, and is checked against the receipts' packets
 and fingerprints as a round's would be. Scans then run beside those tiles, as they do beside any other.
@@ -14,16 +14,17 @@ from typing import BinaryIO, Generic, TypeVar
 
 from msgspec.structs import replace
 
-from hypersum.analysis.job import Job
+from hypersum.analysis.jobs.job import Job
 from hypersum.analysis.kept.captures import Found, Kept
 from hypersum.analysis.kept.jobs import Share
 from hypersum.analysis.kept.leaves import AddRange, Recount, Summed
 from hypersum.analysis.kept.planning import Planned, fetch_plans
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.sites import Here, ask, is_cluster, open_site, perform_here
-from hypersum.analysis.threads import each
+from hypersum.analysis.reader.measured import lack_of
+from hypersum.analysis.reader.sites import Here, ask, open_site, perform_here
+from hypersum.analysis.shared.selection import Selection
+from hypersum.analysis.shared.threads import each
 from hypersum.errors import Corrupt, InvariantError, NotFound, Unavailable
-from hypersum.forks import Lock
+from hypersum.forks import Lock, cached
 from hypersum.matrix.add import sum_tiles
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.matrix.summary import merge
@@ -181,16 +182,23 @@ class _Day:
         return self.use(number, read)
 
 
-class OfTaps:
+class OfTaps(Source):
     """A `Source` whose days have only these taps' packets."""
 
     def __init__(self, source: Source, taps: tuple[str, ...]) -> None:
-        self.all_taps: Source = getattr(source, "all_taps", source)
-        self._taps, self._site = taps, open_site(self.all_taps)
+        self._whole, self._taps = source.all_taps, taps
         self._pages: dict[bytes, bytes] = {}  # By digest.
         self._slicers: dict[Ref, Callable[[bytes, bytes], bytes]] = {}
         self._has_lost = False
-        weakref.finalize(self, self._site.close)
+
+    @property
+    def all_taps(self) -> Source:
+        return self._whole
+
+    @cached
+    def _site(self) -> Here:
+        weakref.finalize(self, (site := open_site(self.all_taps)).close)
+        return site
 
     def days(self) -> list[DayInfo]:
         return self.all_taps.days()
@@ -205,7 +213,9 @@ class OfTaps:
         return own(lo, hi) if (own := self._slicers.get(ref)) else self.all_taps.slice(ref, lo, hi)
 
     def perform(self, job: Job[T]) -> T:
-        if is_cluster(self.all_taps) and not self._has_lost:
+        if not self._pages:  # Nothing has been counted again.
+            return ask(self.all_taps, job)
+        if self.all_taps.is_cluster and not self._has_lost:
             with suppress(*_GONE):
                 return ask(self.all_taps, job, patient=False)
             self._has_lost = True  # Jobs name the first tiles, and only `slice` knows their stand-ins.
@@ -218,17 +228,32 @@ class OfTaps:
         return self.all_taps.capture(receipt)
 
     def is_kept(self, day: str) -> bool:
+        """Whether all these taps' captures of a day can still be read."""
         own = (
             receipt.segment for receipt in self.receipts(day) if receipt.hours and receipt.tap in self._taps
         )
         return all(segment.is_readable for segment in own)
 
     def narrowed(self, manifest: Manifest) -> Manifest:
+        """Return a day with only these taps. If its table has them, its periods state only their packets."""
         taps = {tap: seen for tap, seen in manifest.taps.items() if tap in self._taps}
-        hours = sorted({hour for seen in taps.values() for hour, count in enumerate(seen.packets) if count})
+        hourly = map(sum, zip(*(seen.packets for seen in taps.values()), strict=True))
+        packets = {hour: count for hour, count in enumerate(hourly) if count}
+        packets |= {WHOLE_DAY: sum(packets.values())} if packets else {}
+        periods: Mapping[int, Period] = {number: Period(count, None, 0) for number, count in packets.items()}
+        return replace(
+            manifest,
+            periods=self._recounted(manifest, list(packets)) if lack_of(manifest, ["taps"]) else periods,
+            taps=taps,
+            unsigned_taps=tuple(tap for tap in manifest.unsigned_taps if tap in self._taps),
+            signed_off=tuple(tap for tap in manifest.signed_off if tap in self._taps),
+            crowds={tap: own for tap, own in manifest.crowds.items() if tap in self._taps},
+        )
+
+    def _recounted(self, manifest: Manifest, periods: Sequence[int]) -> Mapping[int, Period]:
         chosen = Selection((manifest.day,), taps=self._taps)
         kept = Kept(self.all_taps, self._site, chosen, {manifest.day: manifest})
-        day = _Day(partial(_Sums, kept, manifest.day, hours), self._site)
+        day = _Day(partial(_Sums, kept, manifest.day, periods[:-1]), self._site)
 
         def make(number: int) -> Period:
             page = day.use(number, lambda page: page)
@@ -238,12 +263,4 @@ class OfTaps:
             part = Part(Ref("", (), 0, len(data)), digest)
             return Period(page.summary.packets, page.summary.cells, page.summary.unaddressed, part)
 
-        periods = _Periods([*hours, WHOLE_DAY] if hours else [], make)
-        return replace(
-            manifest,
-            periods=periods,
-            taps=taps,
-            unsigned_taps=tuple(tap for tap in manifest.unsigned_taps if tap in self._taps),
-            signed_off=tuple(tap for tap in manifest.signed_off if tap in self._taps),
-            crowds={tap: own for tap, own in manifest.crowds.items() if tap in self._taps},
-        )
+        return _Periods(periods, make)

@@ -19,7 +19,7 @@ from hypersum.analysis.kept.shapes import Measure, Row
 from hypersum.analysis.kept.spans import Keys, MeasureSpan
 from hypersum.analysis.query.distributions import Distribution
 from hypersum.analysis.query.stats import Stats
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
 from hypersum.capture.threads import ahead
 from hypersum.errors import HypersumError, InvariantError
 from hypersum.plan import records

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from itertools import pairwise
 
-from hypersum.analysis.notation import Unreadable, armed, is_like_address, parse_range
+from hypersum.analysis.shared.notation import Unreadable, armed, is_like_address, parse_range
 
 Row = tuple[int, list[str]]  # Its line, and its cells.
 

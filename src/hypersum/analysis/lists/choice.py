@@ -9,7 +9,7 @@ from itertools import chain, islice
 from hypersum.analysis.lists.cells import Grid, holds_address, is_blank, is_mask, is_number
 from hypersum.analysis.lists.documents import JSON
 from hypersum.analysis.lists.text import SAMPLED_LINES, SPACES
-from hypersum.analysis.notation import Unreadable
+from hypersum.analysis.shared.notation import Unreadable
 
 ALL = "all"
 HOST, NETWORK, ALONE = "host", "network", "alone"

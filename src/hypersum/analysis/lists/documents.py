@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from hypersum.analysis.lists.cells import Grid, Row, holds_address
-from hypersum.analysis.notation import Unreadable
+from hypersum.analysis.shared.notation import Unreadable
 
 JSON = "JSON"
 MAX_COLUMNS = 1000

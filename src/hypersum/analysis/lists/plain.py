@@ -14,7 +14,7 @@ from hypersum.analysis.lists.cells import (
     mentions_address,
 )
 from hypersum.analysis.lists.choice import HOST, Choice, extent_headings
-from hypersum.analysis.notation import MAPPED, Range
+from hypersum.analysis.shared.notation import MAPPED, Range
 
 # These search cells that each follow a NUL. They miss nothing that the checks refuse, and pass mere words.
 _VALUE_START = (

@@ -39,7 +39,7 @@ from hypersum.analysis.lists.choice import (
 from hypersum.analysis.lists.documents import JSON, grid_of_json, is_json
 from hypersum.analysis.lists.plain import PlainRows, plain_entry
 from hypersum.analysis.lists.text import SPACES, grid_of_text
-from hypersum.analysis.notation import (
+from hypersum.analysis.shared.notation import (
     V4,
     Range,
     Unreadable,

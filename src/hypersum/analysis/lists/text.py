@@ -19,7 +19,7 @@ from hypersum.analysis.lists.cells import (
     is_number,
     mentions_address,
 )
-from hypersum.analysis.notation import Unreadable, armed
+from hypersum.analysis.shared.notation import Unreadable, armed
 
 SPACES = "spaces"
 # In the order in which they are tried. A cell often holds a comma, and seldom a tab.

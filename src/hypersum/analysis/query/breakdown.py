@@ -1,79 +1,223 @@
-"""Packets and bytes by address, protocol and service, from the stored matrices and with no capture read."""
+"""The four sums by address, protocol, service, tap and time, from the table and with no capture read."""
 
-from collections.abc import Collection, Iterator, Sequence
-from typing import Any
+from collections.abc import Callable, Collection, Iterator, Sequence
+from typing import Any, Literal, NamedTuple, get_args
 
 import numpy as np
 
-from hypersum.analysis.columns import Sized, sized
 from hypersum.analysis.export import text
-from hypersum.analysis.rows import largest
-from hypersum.analysis.selection import Lengths, Rollup
-from hypersum.analysis.services import NONE
-from hypersum.analysis.view import View
+from hypersum.analysis.jobs.row_choice import service_numbers
+from hypersum.analysis.kept.conditions import Conditions
+from hypersum.analysis.reader import table
+from hypersum.analysis.reader.columns import as_links
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.rows import largest, link_keys, row_of, taken
+from hypersum.analysis.shared.selection import COLUMNS, Filter, Lengths, Rollup
+from hypersum.analysis.shared.services import NONE
 from hypersum.errors import HypersumError
-from hypersum.matrix.cells import Cells, Words, count_keys
+from hypersum.matrix.cells import Cells, Words, concatenate, count_keys
 from hypersum.matrix.keys import Section
-from hypersum.matrix.services import PORT_BITS
+from hypersum.matrix.table import Fields, column_of, folded
+from hypersum.periods import start_s
 
-FIELDS = ("src", "dst", "proto", "service")
+FIELDS = ("src", "dst", "proto", "service", "tap", "hour")
+MINUTE_FIELDS = ("dst", "tap", "hour", "minute")
 MAX_ROWS = 20_000_000  # They are held here, in about 1 GB.
 BATCH_ROWS = 10_000
 
+Sort = Literal["packets", "bytes", "opens", "accepts", "time"]
+Columns = dict[str, list[Any]]
+
+
+class _Part(NamedTuple):
+    day: str  # Of its times.
+    taps: Sequence[str]
+    rows: Cells
+
+
+def is_stored(view: View, by: Collection[str], conditions: Conditions) -> bool:
+    """Whether a table has what this asks for. Its days may still lack some of that."""
+    if not _takes_minutes(by, conditions):
+        return {*by} <= {*FIELDS} and not conditions.ports
+    ends_us = (end for end in (conditions.from_us, conditions.to_us) if end != Conditions().to_us)
+    return (
+        {*by} <= {*MINUTE_FIELDS}
+        and not (conditions.ports or conditions.protocols or any(end % 60_000_000 for end in ends_us))
+        and table.has_minutes(view.where(min_packets=1).selection)
+    )
+
+
+def lack_of(view: View, by: Collection[str], conditions: Conditions) -> str:
+    """Say why a view's days can't give such a breakdown now, if they can't."""
+    if _takes_minutes(by, conditions):
+        return view.lack("minutes")
+    return view.lack(*table.needs_of(view.selection, _row_fields(by, conditions), ()))
+
+
+def _takes_minutes(by: Collection[str], conditions: Conditions) -> bool:
+    return "minute" in by or conditions != Conditions(conditions.protocols, conditions.ports)
+
+
+def _row_fields(by: Collection[str], conditions: Conditions) -> list[str]:
+    return [name for name in FIELDS[2:] if name in by or (name == "proto" and conditions.protocols)]
+
 
 class Breakdown:
-    def __init__(self, view: View, by: Sequence[str], protocols: Collection[int] = ()) -> None:
-        chosen, whole, self._by = view.selection, Lengths(0, 0), by
-        ends = (getattr(chosen.rollup, end) if end in by else whole for end in ("src", "dst"))
-        self._rollup, held, count = Rollup(*ends), dict[Section, list[Words]](), 0
-        kept = np.uint64(2**32 - 1 if "service" in by else 511 << PORT_BITS if "proto" in by else 0)
-        for rows in sized(view.where(rollup=self._rollup, min_packets=1), with_bytes=True, by_service=True):
-            cells, sizes, services = rows
-            assert sizes is not None
-            assert services is not None
-            section, links = cells.section, cells.keys
-            if "dst" not in by and ("src" not in by or section is Section.UNADDRESSED):
-                section, links = Section.UNADDRESSED, np.zeros((len(cells), 1), np.uint64)
-            table = np.column_stack([links, services & kept, cells.counts, sizes])
-            table = table[np.isin(services >> PORT_BITS, [n + 1 for n in protocols])] if protocols else table
-            held.setdefault(section, []).append(table)
-            if (count := count + len(table)) > MAX_ROWS:
-                raise HypersumError(
-                    f"over {MAX_ROWS:,} rows would have to be ranked: select fewer, "
-                    "or use `top --by link-bytes` or `export --by-service`"
-                )
-        sums = (_added(section, np.concatenate(held.pop(section))) for section in sorted(held))
-        self._parts = [rows.part(rows.cells.counts >= chosen.min_packets) for rows in sums]
-        self.count = sum(len(rows.cells) for rows in self._parts)
-        self.packets = sum(int(rows.cells.counts.sum()) for rows in self._parts)
+    """A row for each value of some fields, the largest or earliest first. The lower key wins a tie.
 
-    def ranked(self, sort: str, top: int | None) -> Iterator[dict[str, list[Any]]]:
-        """Yield batches of rows as columns, the largest first. A tie goes to the lower key."""
-        each = [rows.cells.counts if sort == "packets" else rows.bytes for rows in self._parts]
-        values = np.concatenate([np.empty(0, np.uint64), *(own for own in each if own is not None)])
-        order = largest(values, top or len(values))
-        order = order[np.argsort(~values[order], kind="stable")]
-        for places in (order[at : at + BATCH_ROWS] for at in range(0, len(order), BATCH_ROWS)):
-            columns = {name: np.empty(len(places), object) for name in (*self._by, "packets", "bytes")}
-            for rows in self._parts:
-                if (own := (places >= 0) & (places < len(rows.cells))).any():
-                    named = self._named(rows.part(places[own]))
-                    for name, column in columns.items():
-                        column[own] = named[name]
-                places = places - len(rows.cells)
-            yield {name: column.tolist() for name, column in columns.items()}
+    It has opens and accepts if all its days do. `on_lack` is as for `table.minutes`.
+    """
 
-    def _named(self, rows: Sized) -> dict[str, list[Any]]:
-        src, dst, packets, sizes, services = map(
-            text.to_list, (*text.key_text(rows.cells, self._rollup), *text.value_text(rows))
+    def __init__(
+        self,
+        view: View,
+        by: Sequence[str],
+        conditions: Conditions,
+        sort: Sort,
+        top: int | None,
+        on_lack: Callable[[str], None] | None = None,
+    ) -> None:
+        if sort not in get_args(Sort):
+            raise HypersumError(f"can't sort by {sort!r}: use {', '.join(get_args(Sort))}")
+        if sort == "time" and not {"hour", "minute"} & {*by}:
+            raise HypersumError("rows have a time only by hour or by minute: add one of those fields")
+        view = view.requiring(sort) if sort in ("opens", "accepts") else view.completed()
+        self._by, self._conditions, self._sort, self._top = by, conditions, sort, top
+        self._chosen, whole = view.selection, Lengths(0, 0)
+        self._rollup = Rollup(
+            *(getattr(self._chosen.rollup, end) if end in by else whole for end in ("src", "dst"))
         )
-        protocols = [None if name == NONE else name.partition("/")[0] for name in services]
-        values = src, dst, protocols, services, list(map(int, packets)), list(map(int, sizes))
-        return dict(zip((*FIELDS, "packets", "bytes"), values, strict=True))
+        self._columns = COLUMNS[:2] if view.lack("opens") else COLUMNS
+        self.count = self.packets = 0  # Of all rows, with those that `top` leaves out.
+        self._parts, unfinished, held = list[_Part](), list[_Part](), 0
+        for part in self._read(
+            view.where(rollup=self._rollup, min_packets=1), on_lack if "dst" in by else None
+        ):
+            if self._is_finished(part.rows):
+                held += self._keep(part)
+            else:
+                unfinished.append(part)
+                held += len(part.rows)
+            if held > MAX_ROWS:
+                raise HypersumError(
+                    f"over {MAX_ROWS:,} rows would have to be ranked: select fewer, give -n, or use `export`"
+                )
+        for part in _merged(unfinished):
+            self._keep(part)
+        self._parts.sort(key=lambda part: (part.day, part.rows.section))
+
+    def _read(self, view: View, on_lack: Callable[[str], None] | None) -> Iterator[_Part]:
+        by, conditions = self._by, self._conditions
+        names, takes_minutes = table.tap_names(view) if "tap" in by else [], _takes_minutes(by, conditions)
+        for own in view.split("day").values() if takes_minutes or "hour" in by else [view]:
+            if takes_minutes:
+                of: Literal["tap", "dst"] = (
+                    "dst" if "dst" in by or own.selection.filter != Filter() else "tap"
+                )
+                # One day without a busy destination must not hide the others.
+                chunks = table.minutes(
+                    own,
+                    of=of,
+                    by_tap="tap" in by,
+                    on_lack=on_lack,
+                    may_lack_all=len(view.manifests) > 1,
+                    names=names,
+                )
+            else:
+                chunks = table.rows(own, _row_fields(by, conditions), self._columns, names=names)
+            day = own.selection.days[0]
+            for rows in filter(len, (self._narrowed(rows, day) for rows in chunks)):
+                yield _Part(day if {"hour", "minute"} & {*by} else "", names, rows)
+
+    def _is_finished(self, rows: Cells) -> bool:
+        """Whether the table's rows are listed as they come, so that no later one adds to them."""
+        if rows.section.has_minutes:
+            return bool(rows.section.links) and "minute" in self._by
+        return bool(rows.section.links) and (
+            not self._conditions.protocols or bool({"proto", "service"} & {*self._by})
+        )
+
+    def _keep(self, part: _Part) -> int:
+        """Count some finished rows, and keep those that may be listed. Return how many that is."""
+        rows = taken(part.rows, column_of(part.rows, self._chosen.column) >= max(self._chosen.min_packets, 1))
+        self.count, self.packets = self.count + len(rows), self.packets + int(rows.counts.sum())
+        if self._top:
+            rows = rows[largest(self._ranks(part._replace(rows=rows)), self._top)]  # type: ignore[index]
+        self._parts.append(part._replace(rows=rows))
+        return len(rows)
+
+    def _ranks(self, part: _Part) -> Words:
+        return ~_seconds(part) if self._sort == "time" else column_of(part.rows, self._sort)
+
+    def _narrowed(self, rows: Cells, day: str) -> Cells:
+        """Apply the conditions, and leave in the keys only what is listed."""
+        by, conditions, section = self._by, self._conditions, rows.section
+        if conditions.protocols:
+            rows = taken(rows, np.isin(Fields(rows).protocol, conditions.protocols))
+            rows = rows if {"proto", "service"} & {*by} else folded(rows, ("tap", "time"))
+        if section.has_minutes:
+            times_us = (start_s(day) + 60 * Fields(rows).time.astype(np.int64)) * 10**6
+            rows = taken(rows, (conditions.from_us <= times_us) & (times_us < conditions.to_us))
+        keys = rows.keys.copy()
+        if section.has_minutes and "minute" not in by:
+            keys[:, -1] -= (Fields(rows).time % (60 if "hour" in by else 24 * 60)).astype(np.uint64)
+        if "dst" not in by and ("src" not in by or section is Section.UNADDRESSED_ROWS):
+            section = Section.TAP_MINUTES if section.has_minutes else Section.UNADDRESSED_ROWS
+            keys = np.column_stack([np.zeros(len(rows), np.uint64), keys[:, -1]])
+        return Cells(section, keys, rows.counts, rows.more)
+
+    def batches(self) -> Iterator[Columns]:
+        """Return the first `top` rows in order, as batches of columns."""
+        values = np.concatenate([np.empty(0, np.uint64), *map(self._ranks, self._parts)])
+        order = largest(values, self._top or len(values))
+        order = order[np.argsort(~values[order], kind="stable")]
+        return (self._batch(order[at : at + BATCH_ROWS]) for at in range(0, len(order), BATCH_ROWS))
+
+    def _batch(self, places: Any) -> Columns:
+        columns = {name: np.empty(len(places), object) for name in (*self._by, *self._columns)}
+        for part in self._parts:
+            if (own := (places >= 0) & (places < len(part.rows))).any():
+                some = part._replace(rows=part.rows[places[own]])
+                for name, column in columns.items():
+                    column[own] = self._named(some, name)
+            places = places - len(part.rows)
+        return {name: column.tolist() for name, column in columns.items()}
+
+    def _named(self, part: _Part, name: str) -> list[Any]:
+        rows = part.rows
+        if name in COLUMNS:
+            return list(column_of(rows, name).tolist())
+        if name in ("src", "dst"):
+            if rows.section.has_minutes:  # Their rows are the destinations.
+                return text.to_list(
+                    text.prefix_text(row_of(link_keys(rows)), self._rollup.bits(rows.section)[0])
+                )
+            return text.to_list(text.key_text(as_links(rows, "packets"), self._rollup)[name == "dst"])
+        if name == "tap":
+            return [part.taps[number - 1] for number in Fields(rows).tap.tolist()]
+        if name in ("hour", "minute"):
+            starts = _seconds(part).astype("M8[s]").astype("M8[h]" if name == "hour" else "M8[m]")
+            return list(np.datetime_as_string(starts, "s", "UTC").tolist())
+        services = text.to_list(text.services(service_numbers(rows)))
+        return (
+            services
+            if name == "service"
+            else [None if one == NONE else one.partition("/")[0] for one in services]
+        )
 
 
-def _added(section: Section, table: Words) -> Sized:
-    """Add up the rows that have the same link and service."""
-    wide, keys = (section or Section.SRC4).with_service, table[:, :-2]
-    cells, sizes = (count_keys(wide, keys, table[:, column]) for column in (-2, -1))
-    return Sized(Cells(section, cells.keys[:, :-1], cells.counts), sizes.counts, cells.keys[:, -1])
+def _merged(parts: list[_Part]) -> Iterator[_Part]:
+    """Empty the list, and add up its rows that have the same day and key."""
+    groups = dict[tuple[str, Section], list[_Part]]()
+    while parts:
+        groups.setdefault(((part := parts.pop()).day, part.rows.section), []).append(part)
+    while groups:
+        _, alike = groups.popitem()
+        rows = concatenate([own.rows for own in reversed(alike)])
+        yield alike[0]._replace(rows=count_keys(rows.section, rows.keys, rows.counts, rows.more))
+
+
+def _seconds(part: _Part) -> Words:
+    """Return when each row's hour or minute begins."""
+    unit = 60 if part.rows.section.has_minutes else 3600
+    return Fields(part.rows).time.astype(np.uint64) * np.uint64(unit) + np.uint64(start_s(part.day))

@@ -6,12 +6,12 @@ from itertools import product
 import numpy as np
 from msgspec import Struct
 
-from hypersum.analysis.addresses import Ends, Words
 from hypersum.analysis.export import text
 from hypersum.analysis.query.seen import End, Search
-from hypersum.analysis.rows import sightings_added
-from hypersum.analysis.threads import each
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.addresses import Ends, Words
+from hypersum.analysis.shared.rows import sightings_added
+from hypersum.analysis.shared.threads import each
 from hypersum.errors import HypersumError
 from hypersum.forks import Lock
 

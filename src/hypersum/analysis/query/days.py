@@ -3,9 +3,9 @@
 from collections.abc import Mapping
 from itertools import chain
 
-from hypersum.analysis.caveats import Caveat, caveats
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.threads import each
+from hypersum.analysis.reader.caveats import Caveat, caveats
+from hypersum.analysis.shared.selection import Selection
+from hypersum.analysis.shared.threads import each
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.store.source import Source
 

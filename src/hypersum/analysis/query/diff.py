@@ -10,12 +10,12 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from hypersum.analysis.caveats import Caveat
+from hypersum.analysis.jobs.reductions import Changes, Compare
 from hypersum.analysis.query.top import best, check_length
-from hypersum.analysis.reductions import Changes, Compare
-from hypersum.analysis.selection import Selection
-from hypersum.analysis.times import days_text, hours_text, parse_hours, parse_time, time_text
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.caveats import Caveat
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.selection import Selection
+from hypersum.analysis.shared.times import days_text, hours_text, parse_hours, parse_time, time_text
 from hypersum.errors import HypersumError, NotFound
 from hypersum.matrix.cells import Cells, Words
 from hypersum.matrix.keys import Section, addressed_sections

@@ -7,9 +7,9 @@ from msgspec import Struct
 from msgspec.structs import astuple
 from numpy.typing import NDArray
 
-from hypersum.analysis.reductions import Bin, Histogram
-from hypersum.analysis.threads import each
-from hypersum.analysis.view import View
+from hypersum.analysis.jobs.reductions import Bin, Histogram
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.threads import each
 from hypersum.matrix.keys import Section
 from hypersum.matrix.summary import Summary
 

@@ -10,15 +10,25 @@ from typing import Literal, TypeVar
 
 from msgspec.structs import replace
 
-from hypersum.analysis.addresses import Words, words_of
 from hypersum.analysis.export import text
-from hypersum.analysis.grouping import GroupTable, Regroup
-from hypersum.analysis.labels import named_prefixes
-from hypersum.analysis.notation import V4, V6
+from hypersum.analysis.jobs.grouping import GroupTable, Regroup
+from hypersum.analysis.jobs.reductions import Reduction, Sight, Summarize, Take, Tally
 from hypersum.analysis.query.stats import Report, Stats, sizes_of
-from hypersum.analysis.query.top import IN_BYTES, Link, Ranked, best, check_length, check_measure, contenders
-from hypersum.analysis.reductions import Reduction, Sight, Summarize, Take, Tally
-from hypersum.analysis.rows import (
+from hypersum.analysis.query.top import (
+    IN_COLUMNS,
+    Link,
+    Ranked,
+    best,
+    check_length,
+    check_measure,
+    contenders,
+)
+from hypersum.analysis.reader.labels import named_prefixes
+from hypersum.analysis.reader.spill import summed
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.addresses import Words, words_of
+from hypersum.analysis.shared.notation import V4, V6
+from hypersum.analysis.shared.rows import (
     Rows,
     column_of,
     concatenate,
@@ -28,9 +38,7 @@ from hypersum.analysis.rows import (
     rows_of,
     sightings_added,
 )
-from hypersum.analysis.spill import summed
-from hypersum.analysis.threads import each
-from hypersum.analysis.view import View
+from hypersum.analysis.shared.threads import each
 from hypersum.errors import HypersumError
 from hypersum.matrix.cells import Cells, transpose
 from hypersum.matrix.keys import Section, addressed_sections
@@ -116,8 +124,9 @@ class Grouped:
 
     def top(self, by: str, n: int = 20) -> list[Ranked] | list[Link]:
         """Rank as `top` does. A group is one peer, and a tie goes by address before it goes by name."""
-        if by in IN_BYTES:
-            return Grouped(self.view.in_bytes(), self.ends).top(IN_BYTES[by], n)
+        if by in IN_COLUMNS:
+            column, by = IN_COLUMNS[by]
+            return Grouped(self.view.counting(column), self.ends).top(by, n)
         n, side = check_length(n), check_measure(by) in ("fan-in", "dst-packets")
         if by == "links":
             links: list[tuple[tuple[str, str], int]] = []

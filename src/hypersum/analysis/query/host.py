@@ -1,24 +1,26 @@
 """One address: its packets and peers, both ways, hour by hour or day by day."""
 
 from collections.abc import Sequence
-from itertools import product
+from contextlib import suppress
+from functools import partial
+from itertools import chain
 from typing import Any, NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from hypersum.analysis.addresses import Addresses
-from hypersum.analysis.asking import Pages, recipe_of, sweep, sweep_each
-from hypersum.analysis.notation import V4, meanings, prefix_length, prefix_range, range_text
+from hypersum.analysis.jobs.reductions import Summarize, Tabulate, Take, Total
+from hypersum.analysis.jobs.scan import Recipe
 from hypersum.analysis.query.top import Ranked, best, check_length, top_cells
-from hypersum.analysis.records import Records
-from hypersum.analysis.reductions import Summarize, Tabulate, Take
-from hypersum.analysis.rows import joined
-from hypersum.analysis.scan import Recipe
-from hypersum.analysis.selection import MAX_PERIODS, Lengths, Rollup
-from hypersum.analysis.threads import each as in_parallel
-from hypersum.analysis.view import Each, View, pages_of
-from hypersum.errors import HypersumError
+from hypersum.analysis.reader.asking import Pages, recipe_of, sweep, sweep_each
+from hypersum.analysis.reader.records import Records
+from hypersum.analysis.reader.view import Each, View, pages_of
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.notation import V4, meanings, prefix_length, prefix_range, range_text
+from hypersum.analysis.shared.rows import joined
+from hypersum.analysis.shared.selection import MAX_PERIODS, Lengths, Rollup
+from hypersum.analysis.shared.threads import each as in_parallel
+from hypersum.errors import HypersumError, NotFound
 from hypersum.matrix.keys import addressed_sections
 from hypersum.plan.manifest import SHORT_TOP
 from hypersum.store.source import Source
@@ -77,7 +79,9 @@ def _profile(view: View, first: bytes, last: bytes, n: int, each: Each) -> Host:
     first, last = prefix_range(first, bits)
     only, itself = Addresses.of([(first, last)]), Lengths(v4=bits) if width == V4 else Lengths(v6=bits)
     rollups = Rollup(itself, chosen.rollup.dst), Rollup(chosen.rollup.src, itself)
-    periods = view.split(each := each if chosen.service is None else "day")
+    periods = view.split(
+        each := "day" if chosen.service is not None and view.lack("services by hour") else each
+    )
     earlier = pages_of([view.earlier] if view.earlier else [])
 
     def read(of_bytes: bool, is_received: bool) -> _Side:
@@ -85,12 +89,20 @@ def _profile(view: View, first: bytes, last: bytes, n: int, each: Each) -> Host:
         own = view.in_bytes() if of_bytes else view
         section = addressed_sections(is_received)[width != V4]
         recipe = recipe_of(replace(own.selection, filter=by, rollup=rollups[is_received]), section, Take())
+        if of_bytes and not earlier and chosen.min_packets <= 1:
+            adding = replace(recipe, reduction=Total(), rollup=Rollup())
+            found = sweep_each(view.source, pages_of(list(own.split(each).values())), adding)
+            return _Side(list(map(sum, found)), [], ())
         # Bytes add up, so only peers need the sum of the periods.
         layers = own.split(each).values() if of_bytes else [view, *periods.values()]
         return _read_side(view.source, pages_of(list(layers)), earlier, recipe, 0 if of_bytes else n)
 
-    wanted = product([False] if view.lack_of_bytes else [False, True], [False, True])
-    sent, received, *sizes = in_parallel(lambda pair: read(*pair), list(wanted))
+    def read_both(of_bytes: bool) -> list[_Side]:
+        with suppress(*[NotFound] * of_bytes):  # The links don't need the table.
+            return list(in_parallel(partial(read, of_bytes), [False, True]))
+        return []
+
+    sent, received, *sizes = chain(*in_parallel(read_both, [False] if view.lack_of_bytes else [False, True]))
     columns = [*sent[:2], *received[:2], *([sum(side.packets), *side.packets] for side in sizes)]
     total, *hours = (
         Traffic(*period, *values) for period, *values in zip([(None, None), *periods], *columns, strict=True)

@@ -6,13 +6,16 @@ from itertools import chain
 
 import numpy as np
 
-from hypersum.analysis.addresses import packed
-from hypersum.analysis.columns import Sized
 from hypersum.analysis.export import text
-from hypersum.analysis.rows import column_of, distinct, find, row_of
-from hypersum.analysis.selection import Rollup
+from hypersum.analysis.jobs.row_choice import service_numbers
+from hypersum.analysis.reader.columns import as_links
+from hypersum.analysis.shared.addresses import packed
+from hypersum.analysis.shared.rows import column_of, distinct, find, row_of
+from hypersum.analysis.shared.selection import Rollup
 from hypersum.matrix.cells import Cells, Words
 from hypersum.matrix.keys import Section
+from hypersum.matrix.table import Fields
+from hypersum.matrix.table import column_of as values_of
 
 Batch = tuple[Cells, list[Words]]  # Cells, and the text of each value that follows their addresses.
 Label = Callable[[bytes, int], str | None]  # Of a prefix: its first address and its length.
@@ -55,8 +58,18 @@ def as_json(
     yield b"]\n"
 
 
-def counted(chunks: Iterable[Sized]) -> Iterator[Batch]:
-    return ((rows.cells, text.value_text(rows)) for rows in chunks)
+def counted(chunks: Iterable[Cells], names: Sequence[str], taps: Sequence[str] = ()) -> Iterator[Batch]:
+    """Give `columns.listed` cells the text of those columns. `taps` has the names to show."""
+    shown = text.strings(["", *taps])
+
+    def column(cells: Cells, name: str) -> Words:
+        if name == "service":
+            return text.services(service_numbers(cells))
+        if name == "tap":
+            return shown[Fields(cells).tap]
+        return text.numbers(cells.counts if cells.section.has_links else values_of(cells, name).copy())
+
+    return ((as_links(cells, "packets"), [column(cells, name) for name in names]) for cells in chunks)
 
 
 def compared(chunks: Iterable[tuple[Cells, Words]]) -> Iterator[Batch]:
@@ -68,10 +81,10 @@ def compared(chunks: Iterable[tuple[Cells, Words]]) -> Iterator[Batch]:
         yield cells, [text.numbers(now), text.numbers(before), change]
 
 
-def first(chunks: Iterable[Sized], count: int) -> Iterator[Sized]:
-    for rows in chunks:
-        yield rows.part(slice(count))
-        if (count := count - len(rows.cells)) <= 0:
+def first(chunks: Iterable[Cells], count: int) -> Iterator[Cells]:
+    for cells in chunks:
+        yield cells[:count]
+        if (count := count - len(cells)) <= 0:
             return
 
 

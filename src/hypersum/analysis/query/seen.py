@@ -17,18 +17,18 @@ from msgspec import Struct
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from hypersum.analysis.addresses import Addresses, Ends, Words, comparable, packed
-from hypersum.analysis.asking import recipe_of, results, sweep, sweep_apart
 from hypersum.analysis.export import text
-from hypersum.analysis.grouping import GroupTable, Regroup
-from hypersum.analysis.notation import range_text
-from hypersum.analysis.reductions import Reduction, Sight, Take, Tally
-from hypersum.analysis.rows import Indexes, Rows, column_of, row_of, run_starts
-from hypersum.analysis.scan import Recipe
-from hypersum.analysis.selection import Filter, Rollup
-from hypersum.analysis.threads import each
-from hypersum.analysis.times import period_text
-from hypersum.analysis.view import View, pages_of
+from hypersum.analysis.jobs.grouping import GroupTable, Regroup
+from hypersum.analysis.jobs.reductions import Reduction, Sight, Take, Tally
+from hypersum.analysis.jobs.scan import Recipe
+from hypersum.analysis.reader.asking import recipe_of, results, sweep, sweep_apart
+from hypersum.analysis.reader.view import View, pages_of
+from hypersum.analysis.shared.addresses import Addresses, Ends, Words, comparable, packed
+from hypersum.analysis.shared.notation import range_text
+from hypersum.analysis.shared.rows import Indexes, Rows, column_of, row_of, run_starts
+from hypersum.analysis.shared.selection import Filter, Rollup
+from hypersum.analysis.shared.threads import each
+from hypersum.analysis.shared.times import period_text
 from hypersum.forks import cached
 from hypersum.matrix.keys import addressed_sections
 from hypersum.periods import HOURS
@@ -120,7 +120,8 @@ class Search:
 
         is_seen = self.last_day >= 0
         days = np.union1d(self.first_day[is_seen], self.last_day[is_seen]) if len(self._days) > 1 else [0]
-        each(lambda pair: read(*pair), list(product(map(int, days), self._ends)))
+        days = [int(day) for day in days if not self._days[day].lack_of_hours]
+        each(lambda pair: read(*pair), list(product(days, self._ends)))
 
     def by_hour(
         self, day: int, end: End, due: NDArray[np.bool_], *, with_peers: bool
@@ -167,10 +168,14 @@ class Search:
 
     @cached
     def hour_names(self) -> list[str]:
-        return [period_text(day, hour) for day in self._view.selection.days for hour in HOURS]
+        """A day that has been thinned gives only its date."""
+        days = ((own.selection.days[0], own.lack_of_hours) for own in self._days)
+        return [period_text(day, None if lack else hour) for day, lack in days for hour in HOURS]
 
     def sightings(self, unseen: bool) -> Iterator[list[Sighting]]:
         names = [*self.hour_names, None]  # The last is for -1.
+        for day in (day for day, own in enumerate(self._days) if own.lack_of_hours):
+            self._first[self.first_day == day] = self._last[self.last_day == day] = day * len(HOURS)
         self._first[self._last < 0] = -1
         for start in range(0, len(self._firsts), _BATCH):
             at = np.arange(start, min(start + _BATCH, len(self._firsts)))

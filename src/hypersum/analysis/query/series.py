@@ -3,7 +3,7 @@
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from hypersum.analysis.view import Each, View, totals_of
+from hypersum.analysis.reader.view import Each, View, totals_of
 
 
 class Point(Struct, frozen=True):

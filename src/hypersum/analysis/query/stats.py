@@ -7,15 +7,15 @@ from operator import or_
 from pathlib import Path
 
 from msgspec import Struct
-from msgspec.structs import asdict, replace
+from msgspec.structs import asdict
 
-from hypersum.analysis.addresses import Addresses
 from hypersum.analysis.lists.reader import split_choice
 from hypersum.analysis.query.distributions import Distribution, distributions, fans
-from hypersum.analysis.selection import Rollup
-from hypersum.analysis.threads import each, helpers
-from hypersum.analysis.view import View, pages_of, summaries_of, totals_of
-from hypersum.errors import HypersumError
+from hypersum.analysis.reader.table import addressed_sums
+from hypersum.analysis.reader.view import View, summaries_of
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.threads import each, helpers
+from hypersum.errors import HypersumError, NotFound
 from hypersum.matrix.keys import Section
 
 MAX_ZONES = 16  # Each zone's rows are read once for every zone.
@@ -43,6 +43,10 @@ class Report(Struct, frozen=True):
     zones: dict[tuple[str, str], "Report"]
     n_bytes: int | None = None
 
+    @property
+    def has_bytes(self) -> bool:
+        return all(one.n_bytes is not None for one in (self, *self.zones.values()))
+
     def quantities(self) -> dict[str, object]:
         return asdict(self.stats) | {"n_bytes": self.n_bytes}
 
@@ -58,11 +62,11 @@ def stats(view: View) -> Stats:
 
 def sizes_of(views: Sequence[View]) -> list[int | None]:
     """Return the wire bytes of each view's addressed packets, if they can be had at once."""
-    sized = each(View.in_bytes, [view for view in views if not view.lack_of_bytes])
-    if all(map(replace(views[0].selection, rollup=Rollup()).keeps_all, _ADDRESSED)):  # Manifests have those.
-        sizes = (sum(p.period.packets - p.period.unaddressed for p in pages) for pages in pages_of(sized))
-    else:
-        sizes = (totals.packets - totals.unaddressed for totals in totals_of(sized))
+    sized = [view.in_bytes() for view in views if not view.lack_of_bytes]
+    try:
+        sizes = iter(addressed_sums(sized))
+    except NotFound:  # The links don't need the table.
+        return [None] * len(views)
     return [None if view.lack_of_bytes else next(sizes) for view in views]
 
 

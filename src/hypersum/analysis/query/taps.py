@@ -5,9 +5,9 @@ from statistics import median
 
 from msgspec import Struct
 
-from hypersum.analysis.caveats import gaps_of, overlaps_of
-from hypersum.analysis.receipts import Receipts
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.caveats import gaps_of, overlaps_of
+from hypersum.analysis.reader.receipts import Receipts
+from hypersum.analysis.reader.view import View
 from hypersum.periods import HOURS, start_s
 from hypersum.plan.manifest import Manifest
 
@@ -27,6 +27,7 @@ class TapReport(Struct, frozen=True):
     tunnelled: dict[str, int]  # Packets whose addresses are those of a mirror tunnel, by its kind.
     writers: int  # As its operator has declared them.
     fragments: int  # IP fragments other than first ones, which `tunnelled` can't count.
+    mirror_packets: int = 0  # Those of the whole day that were counted with `--mirror`.
 
 
 def taps(view: View) -> list[TapReport]:
@@ -37,12 +38,13 @@ def _reports(view: View, manifest: Manifest) -> list[TapReport]:
     midnight, reached_s = start_s(manifest.day), 0
     delays: dict[str, float] = {}
     tunnelled = defaultdict[str, Counter[str]](Counter)
-    fragments = Counter[str]()
+    fragments, mirrored = Counter[str](), Counter[str]()
     for receipt in Receipts(view.source, manifest).included:
         for index, _ in receipt.segment.added_from(receipt.first):
             tunnelled[receipt.tap].update(receipt.segment.pieces[index].census.tunnelled)
             fragments[receipt.tap] += receipt.segment.pieces[index].census.fragments
         counts = receipt.hours
+        mirrored[receipt.tap] += receipt.packets * receipt.segment.mirror
         for count in counts:
             if count.first_s <= manifest.created_s:  # Later packets come from a clock that is wrong.
                 reached_s = max(reached_s, min(count.last_s + 1, int(manifest.created_s)) - midnight)
@@ -69,6 +71,7 @@ def _reports(view: View, manifest: Manifest) -> list[TapReport]:
                 tunnelled=dict(tunnelled[tap]),
                 writers=manifest.writers.get(tap, 1),
                 fragments=fragments[tap],
+                mirror_packets=mirrored[tap],
             )
         )
     return reports

@@ -1,23 +1,35 @@
 """Exact top lists. The largest value comes first; a tie goes to IPv4, then to the lower address."""
 
 from collections.abc import Iterable
+from itertools import chain
 from operator import index, itemgetter
 from typing import Literal, TypeVar, get_args
 
 from msgspec import Struct
 
-from hypersum.analysis.addresses import Words, packed
-from hypersum.analysis.reductions import MAX_TOP, Piece, Take, Tally
-from hypersum.analysis.rows import joined, largest
-from hypersum.analysis.view import View
+from hypersum.analysis.jobs.reductions import MAX_TOP, Piece, Take, Tally
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.addresses import Words, packed
+from hypersum.analysis.shared.rows import joined, largest
+from hypersum.analysis.shared.selection import COLUMNS, Column
+from hypersum.analysis.shared.threads import each
 from hypersum.errors import HypersumError
-from hypersum.matrix.keys import addressed_sections
+from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.plan.manifest import SHORT_TOP
 
 T = TypeVar("T")
 Measure = Literal["fan-out", "fan-in", "src-packets", "dst-packets", "links"]
-ByteMeasure = Literal["src-bytes", "dst-bytes", "link-bytes"]
-IN_BYTES = {"src-bytes": "src-packets", "dst-bytes": "dst-packets", "link-bytes": "links"}
+ColumnMeasure = Literal[
+    "src-bytes", "dst-bytes", "link-bytes",
+    "src-opens", "dst-opens", "link-opens",
+    "src-accepts", "dst-accepts", "link-accepts",
+]  # fmt: skip
+# Each of those is a `Measure` of another column.
+IN_COLUMNS: dict[str, tuple[Column, str]] = {
+    f"{end}-{column}": (column, measure)
+    for column in COLUMNS[1:]
+    for end, measure in (("src", "src-packets"), ("dst", "dst-packets"), ("link", "links"))
+}
 
 
 class Ranked(Struct, frozen=True):
@@ -34,22 +46,29 @@ class Link(Struct, frozen=True):
 def top(view: View, by: str, n: int = 20) -> list[Ranked] | list[Link]:
     check_measure(by)
     n = check_length(n)
-    if by in IN_BYTES:
-        view, by = view.in_bytes(), IN_BYTES[by]
+    if by in IN_COLUMNS:
+        column, by = IN_COLUMNS[by]
+        view = view.counting(column)
     if by == "links":
         return top_links(view, n)
     by_destination = by in ("fan-in", "dst-packets")
     measure: Literal["packets", "degree"] = "degree" if by.startswith("fan") else "packets"
     sections = addressed_sections(by_destination)
-    ranking: list[tuple[bytes, int]] = []
-    if summary := view.summary(sections) if n <= SHORT_TOP else view.stored_summary(sections, n):
-        ranking += getattr(summary.rows(by_destination), f"by_{measure}")[:n]
+
+    def of_section(section: Section) -> list[tuple[bytes, int]]:
+        own: list[tuple[bytes, int]] = []
+        for rows in joined(view.reduce(section, Tally(n, measure))):
+            values = getattr(rows, measure)
+            own = best(
+                own, ((packed(rows.addresses[i]), int(values[i])) for i in contenders(values, own, n)), n
+            )
+        return own
+
+    is_summarized = n <= SHORT_TOP and view.selection.is_of_all_packets  # Else one short list costs less.
+    if summary := view.summary(sections) if is_summarized else view.stored_summary(sections, n):
+        ranking = getattr(summary.rows(by_destination), f"by_{measure}")[:n]
     else:
-        for section in sections:
-            for rows in joined(view.reduce(section, Tally(n, measure))):
-                values = getattr(rows, measure)
-                found = ((packed(rows.addresses[i]), int(values[i])) for i in contenders(values, ranking, n))
-                ranking = best(ranking, found, n)
+        ranking = best([], chain(*each(of_section, sections)), n)
     return [
         Ranked(view.selection.rollup.rows(by_destination).text(address), value) for address, value in ranking
     ]
@@ -60,7 +79,8 @@ def top_links(view: View, n: int) -> list[Link]:
     if summary := view.stored_summary(sections, n):
         ranking = [(src + dst, value) for src, dst, value in summary.top_cells()[:n]]
     else:
-        ranking = top_cells((piece for section in sections for piece in view.reduce(section, Take(n))), n)
+        found = each(lambda section: top_cells(view.reduce(section, Take(n)), n), sections)
+        ranking = best([], chain(*found), n)
     return [Link(*view.selection.rollup.ends(key), value) for key, value in ranking]
 
 
@@ -86,7 +106,7 @@ def best(ranking: list[tuple[T, int]], later: Iterable[tuple[T, int]], n: int) -
 
 
 def check_measure(by: str) -> str:
-    if by not in (names := (*get_args(Measure), *IN_BYTES)):
+    if by not in (names := (*get_args(Measure), *IN_COLUMNS)):
         raise HypersumError(f"can't rank by {by!r}: use one of {', '.join(names)}")
     return by
 

@@ -1,30 +1,31 @@
 """Checks a snapshot from its bytes up, trusting no summary. Each tile is read where it lies."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import closing
 from functools import partial
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from hypersum.analysis.jobs.summaries import Check
+from hypersum.analysis.jobs.teams import unless_failed
 from hypersum.analysis.kept.tap import OfTaps
-from hypersum.analysis.measured import as_kind
-from hypersum.analysis.receipts import NotKept, Receipts
-from hypersum.analysis.scan import Check
-from hypersum.analysis.sites import core_count, is_cluster, open_site
-from hypersum.analysis.teams import unless_failed
-from hypersum.analysis.threads import each
-from hypersum.analysis.view import View
+from hypersum.analysis.reader.measured import lack_of, older_matrices, table_of
+from hypersum.analysis.reader.receipts import NotKept, Receipts
+from hypersum.analysis.reader.sites import core_count, is_cluster, open_site
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.threads import each
 from hypersum.archive.reading import Archive
 from hypersum.archive.whole_reading import WholeReading
-from hypersum.capture.census import MEASURES, Kind
+from hypersum.capture.census import Kind
 from hypersum.errors import Corrupt, InvariantError, NotFound, Refused
+from hypersum.matrix.keys import Section
 from hypersum.matrix.summary import Summary, merge
 from hypersum.periods import WHOLE_DAY
-from hypersum.plan import snapshot
+from hypersum.plan import snapshot, table
 from hypersum.plan.manifest import Manifest, Page, TileEntry
 from hypersum.plan.pages import read_page, shortened, summary_of
-from hypersum.plan.receipt import Receipt
+from hypersum.plan.receipt import VOID, Receipt
 from hypersum.store.source import Source
 
 # A store that merely doesn't answer has not been found wrong, so Unavailable is not among these.
@@ -43,11 +44,11 @@ class Report(Struct):
     recounted: int = 0
     expired: int = 0  # Captures that are no longer kept.
     problems: list[str] = []
-    bytes: int | None = None  # If it has bytes and services, which were then checked too.
+    bytes: int | None = None  # If it has them. Its table was then checked too.
 
 
 def verify(view: View, day: str, *, deep: bool = False) -> Report:
-    """With taps, the tiles are the sum of their leaves, and the receipts and captures are theirs."""
+    """With taps, the receipts and captures are theirs. The tiles are the table's, or their leaves' sum."""
     source, manifest, taps = view.source, view.manifests[day], view.selection.taps
     report = Report(day, manifest.version, sum(sum(tap.packets) for tap in manifest.taps.values()))
     entry = None
@@ -56,27 +57,29 @@ def verify(view: View, day: str, *, deep: bool = False) -> Report:
     try:
         listed = Receipts(view.source, manifest)
         receipts = [receipt for receipt in listed.included if not taps or receipt.tap in taps]
-        pages = {n: read_page(source.part, period) for n, period in manifest.periods.items()}
-        report.receipts, report.tiles = len(receipts), sum(len(page.tiles) for page in pages.values())
-        report.problems += _check_tiles(source, manifest, pages)
-        # The hours' receipts add up to the day's, so this also proves that the hours add up to the day.
-        snapshot.check(day, pages, receipts)
+        report.receipts, has_table = len(receipts), not lack_of(manifest, ["taps"])
+        if not (taps and has_table):
+            pages = _pages_of(source, manifest)
+            report.tiles += sum(len(page.tiles) for page in pages.values())
+            report.problems += _check_tiles(source, manifest, pages)
+            # The hours' receipts add up to the day's, so this also proves that the hours add up to the day.
+            snapshot.check(day, pages, receipts, has_hours=not lack_of(manifest, ["hours"]))
         if not snapshot.has_tap_hours(manifest.taps, receipts):
             report.problems.append(f"{day}: the manifest's packets by tap differ from the receipts'")
-        for kind in MEASURES if manifest.is_measured and not taps else ():
-            own, name = as_kind(source, manifest, kind), f"the {kind.name.lower()} of {day}"
-            pages = {n: read_page(source.part, period) for n, period in own.periods.items()}
-            if kind is Kind.SERVICES:  # They state their cells only as an upper bound.
-                own = replace(own, periods={n: replace(one, cells=None) for n, one in own.periods.items()})
-            report.problems += _check_tiles(source, replace(own, day=name), pages)
-            snapshot.check(name, pages, receipts, kind=kind)
+        if manifest.is_whole and (has_table or not taps):
+            _check_further(view.store if taps else source, view.whole(day), listed, report)
             report.bytes = sum(hour.bytes or 0 for receipt in receipts for hour in receipt.hours)
         if entry and not report.problems:  # An archive must also give the day back.
             whole.read_the_rest(entry, each)
         if deep:
-            _recount_all(getattr(source, "all_taps", source), listed, receipts, report)
+            _recount_all(source.all_taps, listed, receipts, report)
     except _FAULTS as error:
-        if isinstance(error, NotFound) and isinstance(source, OfTaps) and not source.is_kept(day):
+        if (
+            isinstance(error, NotFound)
+            and isinstance(source, OfTaps)
+            and lack_of(manifest, ["taps"])
+            and not source.is_kept(day)
+        ):
             raise NotKept(
                 f"{day}: a tap is checked from its captures, and some have expired, which is no damage: "
                 "verify the day without --tap"
@@ -86,6 +89,37 @@ def verify(view: View, day: str, *, deep: bool = False) -> Report:
         _require_kept(view.source, manifest)
     report.ok = not report.problems
     return report
+
+
+def _pages_of(source: Source, manifest: Manifest) -> dict[int, Page]:
+    periods = [WHOLE_DAY] if lack_of(manifest, ["hours"]) else manifest.periods
+    return {n: read_page(source.part, manifest.periods[n]) for n in periods}
+
+
+def _check_further(source: Source, manifest: Manifest, listed: Receipts, report: Report) -> None:
+    """Check the table, and any bytes and services of an earlier release, each against its own receipts."""
+    day, after = manifest.day, manifest.table.after if manifest.table else manifest.cutoff
+    older, newer = (
+        [r for r in own if r is not VOID] for own in (listed.listed[:after], listed.listed[after:])
+    )
+    for kind, own in older_matrices(source, manifest).items():
+        name, pages = f"the {kind.name.lower()} of {day}", _pages_of(source, own)
+        report.problems += _check_tiles(source, _named(own, name, is_bare=kind is Kind.SERVICES), pages)
+        snapshot.check(name, pages, older, kind=kind)
+    if (rows := table_of(source, manifest)) is None:
+        if any(receipt.hours for receipt in newer):
+            report.problems.append(f"{day}: its table has none of its receipts")
+        return
+    pages = _pages_of(source, rows)
+    report.tiles += sum(len(page.tiles) for page in pages.values())
+    report.problems += _check_tiles(source, _named(rows, f"the table of {day}", is_bare=True), pages)
+    table.check(day, rows, newer)
+
+
+def _named(manifest: Manifest, name: str, *, is_bare: bool) -> Manifest:
+    """A bare matrix states its cells only as an upper bound."""
+    periods = {n: replace(one, cells=None) if is_bare else one for n, one in manifest.periods.items()}
+    return replace(manifest, day=name, periods=periods)
 
 
 def _require_kept(source: Source, manifest: Manifest) -> None:
@@ -125,7 +159,9 @@ def _check_tiles(source: Source, manifest: Manifest, pages: dict[int, Page]) -> 
                 found[n] = merge([found[n], outcome])
     for n, summary in found.items():
         stated = manifest.periods[n]
-        totals = all(summary.total(way) == pages[n].summary.total(way) for way in (False, True))
+        totals = _sums(summary) == _sums(pages[n].summary)
+        if bands := [sums for band in stated.bands for sums in band.sums if sums[0].in_table]:
+            totals &= _sums(summary) == _added(bands)  # Those are what the receipts are compared with.
         stored = (pages[n].summary, stated.top), (longest[n], tops[n])
         is_same = all(shortened(summary, top) == shortened(own, top) for own, top in stored)
         if not (totals if stated.cells is None else is_same):
@@ -139,10 +175,22 @@ def _check_tiles(source: Source, manifest: Manifest, pages: dict[int, Page]) -> 
     return problems
 
 
+def _sums(summary: Summary) -> dict[Section, tuple[int, int]]:
+    return {section: (part.packets, part.fingerprint) for section, part in summary.sections.items()}
+
+
+def _added(sums: Iterable[tuple[Section, int, int, int]]) -> dict[Section, tuple[int, int]]:
+    found = dict[Section, tuple[int, int]]()
+    for section, _, packets, fingerprint in sums:
+        held = found.get(section, (0, 0))
+        found[section] = held[0] + packets, (held[1] + fingerprint) % 2**64
+    return found
+
+
 def _recount_all(source: Source, listed: Receipts, receipts: list[Receipt], report: Report) -> None:
     def attempt(receipt: Receipt) -> None:
         try:
-            listed.use(receipt, partial(_recount, source))
+            listed.or_in_a_copy(listed.use, receipt, partial(_recount, source))
         except NotKept:
             expired.append(receipt)
         except _FAULTS as error:
@@ -150,19 +198,18 @@ def _recount_all(source: Source, listed: Receipts, receipts: list[Receipt], repo
 
     expired: list[Receipt] = []
     failed: list[str] = []
-    each(attempt, receipts, min((1 + is_cluster(source)) * core_count(source), _RECOUNTS))
+    each(attempt, receipts, min((1 + source.is_cluster) * core_count(source), _RECOUNTS))
     report.expired, report.recounted = len(expired), len(receipts) - len(expired) - len(failed)
     report.problems += sorted(failed)
 
 
 def _recount(source: Source, receipt: Receipt) -> None:
-    from hypersum.client.cluster import Cluster
     from hypersum.protocol.api import Recount
     from hypersum.protocol.listing import Listed
     from hypersum.store.originals import count_again
     from hypersum.work.gathering import recounts_of, require_same
 
-    if isinstance(source, Cluster):
+    if is_cluster(source):
         return source.call(Recount(Listed.of(receipt)))
     source.capture(receipt).close()
     try:

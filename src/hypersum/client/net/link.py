@@ -5,6 +5,7 @@ from collections.abc import Collection
 from dataclasses import dataclass, field
 from math import inf
 
+from hypersum.protocol.senders import Marks
 from hypersum.protocol.uploads import Lease
 from hypersum.store.gaps import Gaps
 
@@ -36,6 +37,7 @@ class Link:
     begun_s: float = 0  # When a file last got its first lease.
     lease_stretch: float = 1  # Of the waits for those. If they are busy, asking others too makes all busier.
     max_bytes_per_s: float = inf  # An operator's limit on all that its uploads send.
+    marks: Marks = field(default_factory=Marks)
     _paid_until_s: float = 0  # When that limit allows the next byte.
     _pacing: threading.Lock = field(default_factory=threading.Lock)
     _gaps: Gaps = field(default_factory=Gaps)
@@ -56,8 +58,6 @@ class Link:
 
     def pause_s(self, sent_bytes: int, now_s: float) -> float:
         """Return how long a request that has just sent so much must wait, to keep to the limit."""
-        if self.max_bytes_per_s == inf:
-            return 0
         with self._pacing:
             self._paid_until_s = max(self._paid_until_s, now_s - BURST_S) + sent_bytes / self.max_bytes_per_s
             return max(0, self._paid_until_s - now_s)

@@ -10,6 +10,7 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext
 from http.client import HTTPException, HTTPResponse, HTTPSConnection, IncompleteRead
+from typing import Any
 
 import msgspec
 
@@ -141,7 +142,13 @@ class Transport:
             self._proxies.suspect(connection)
 
     def stream(
-        self, address: str, path: str, body: bytes | None, timeout_s: float, on_connect: Callable[[], None]
+        self,
+        address: str,
+        path: str,
+        body: bytes | None,
+        timeout_s: float,
+        on_connect: Callable[[], None],
+        read: Callable[[Any, HTTPResponse], Iterator[Any]] = lambda _, response: read_body(response),
     ) -> Iterator[bytes]:
         """POST `body`, or GET if there is none, and yield the reply's body."""
         connection = self.take(address, timeout_s)
@@ -152,9 +159,9 @@ class Transport:
                 method = "GET" if body is None else "POST"
                 headers = self._admin_headers if needs_whole_token(method, path) else self.headers
                 connection.request(method, path, body, headers)
-                response = connection.getresponse()
+                link, response = connection.sock, connection.getresponse()
                 check(response)
-                yield from read_body(response)
+                yield from read(link, response)
         except BaseException as error:
             if isinstance(error, Unreachable):
                 self.note_broken(connection)

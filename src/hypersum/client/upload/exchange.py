@@ -12,6 +12,7 @@ import termios
 from collections.abc import Iterable
 from contextlib import suppress
 from http.client import HTTPSConnection
+from math import inf
 from time import monotonic, sleep
 
 import msgspec
@@ -96,12 +97,12 @@ class Exchange:
         return value
 
     def _write(self, link: socket.socket, chunk: Bytes) -> None:
-        view = memoryview(chunk)
+        view, shared = memoryview(chunk), self._transport.link
         self._turn.wait()
         while view:
             try:
                 view = view[(sent := link.send(view)) :]
-                if pause_s := self._transport.link.pause_s(sent, monotonic()):
+                if shared.max_bytes_per_s < inf and (pause_s := shared.pause_s(sent, monotonic())):
                     sleep(pause_s)
             except (ssl.SSLWantWriteError, ssl.SSLWantReadError):
                 self._turn.stand_aside()

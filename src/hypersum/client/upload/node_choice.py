@@ -1,7 +1,7 @@
 """Late binding: a shard goes to the first node of its group that says it is ready for one. No I/O.
 
 The coordinator's plan can't know which nodes will be busy, slow or paused when a shard's turn comes.
-So a sender asks the planned node first, and if that is not idle, every node that could take its place.
+So a sender asks the planned node first, and if that is crowded, every node that could take its place.
 """
 
 from collections.abc import Callable, Sequence

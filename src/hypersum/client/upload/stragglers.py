@@ -23,10 +23,12 @@ class Stragglers(Generic[J]):
 
     def late(self, now_s: float, slack_s: float) -> list[J]:
         usual_s = {like: sorted(took)[len(took) // 2] for like, took in self._took_s.items() if len(took) > 1}
+        # No later piece is counted before a file's first, so those compare with the shards.
+        other_s = max(usual_s.values(), default=inf)
         return [
             job
             for job, ((like, worth), at_s) in self._watched.items()
-            if now_s - at_s > slack_s + FACTOR * worth * usual_s.get(like, inf)
+            if now_s - at_s > slack_s + FACTOR * worth * usual_s.get(like, other_s)
         ]
 
     def end(self, job: J, now_s: float) -> None:

@@ -53,6 +53,23 @@ export function hourBars(values, unit, { link, chosen = () => true, height = 146
     }));
 }
 
+// One bar for each minute that has packets, from the first of those to the last.
+export function minuteBars(entries, unit) {
+  const [left, right, top, bottom] = [44, 480, 22, 128];
+  const minuteOf = ({ time }) => Date.parse(time) / 60_000;
+  const first = minuteOf(entries[0]);
+  const step = (right - left) / Math.max(minuteOf(entries.at(-1)) - first + 1, 60);
+  const peak = entries.reduce((best, entry) => (entry[unit] > best[unit] ? entry : best));
+  const bar = (entry) => `M${left + (minuteOf(entry) - first + 0.5) * step} ${bottom}v${((top - bottom) * entry[unit]) / (peak[unit] || 1)}`;
+  const name = ({ time }) => time.slice(5, 16).replace("T", " ");
+  return svg("svg", { viewBox: `0 0 ${right} 146`, class: "chart", role: "img", "aria-label": `${unit} by minute` },
+    label(left, 11, "start", `${unit}: at most ${exact(peak[unit])}, at ${name(peak)} UTC`),
+    [[0, bottom], [peak[unit], top]].map(([value, y]) => [rule(left, right, y), label(left - 6, y + 3, "end", short(value))]),
+    svg("path", { d: entries.map(bar).join(""), "stroke-width": Math.max(0.8 * step, 0.5) }),
+    label(left, 142, "start", name(entries[0])),
+    minuteOf(entries.at(-1)) - first >= 59 && label(right, 142, "end", name(entries.at(-1))));
+}
+
 // Addresses in each doubling of degree, on logarithmic axes, with the fitted Zipf-Mandelbrot law.
 export function degreePlot({ bins, alpha, delta }, noun) {
   const [left, right, top, bottom] = [40, 250, 10, 172];

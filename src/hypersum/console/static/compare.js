@@ -5,7 +5,7 @@ import { card, caveats, empty, exact, h, later, table } from "./dom.js";
 import { field, submitTo, withEdits } from "./filters.js";
 import { dayOptions } from "./frame.js";
 import { headline, hourOptions } from "./hunt.js";
-import { go, href } from "./link.js";
+import { go, href, inUnit, unitOf } from "./link.js";
 import { FIRST_ROWS, list } from "./lists.js";
 
 export function compareView(state, pin, other, days) {
@@ -25,17 +25,17 @@ export function compareView(state, pin, other, days) {
   return [
     comparedTitle(state, days, null, other.badge, h("a", { class: "button", href: href(swapped) }, "Swap")),
     h("div", { class: "sides" },
-      card("totals", "Totals", later(both("overview").then((found) => totals(pin, other, found.map(headline))))),
-      card("hours", "Packets by hour", later(both("hourly").then((series) => {
+      card("totals", "Totals", later(both("overview").then((found) => totals(pin, other, found.map((each) => headline(state, each)))))),
+      card("hours", inUnit(state, "Packets by hour"), later(both("hourly").then((series) => {
         const most = Math.max(...series.flat().map((hour) => hour.packets));
-        return series.map((hours, i) => hourBars(hours.map((hour) => hour.packets), `packets on ${[pin, other][i].day}`,
+        return series.map((hours, i) => hourBars(hours.map((hour) => hour.packets), `${unitOf(state)} on ${[pin, other][i].day}`,
           { ...hourOptions(state), most, height: 90 }));
       })))),
     h("div", { class: "changes" },
-      changes("changed", "Links that changed most", null, { packets: "packets", against: "against", change: "change" }),
-      changes("new", `New: not on ${other.day}`, "new", { packets: "packets" }),
+      changes("changed", "Links that changed most", null, { packets: unitOf(state), against: "against", change: "change" }),
+      changes("new", `New: not on ${other.day}`, "new", { packets: unitOf(state) }),
       // Their addresses lead to the day that has them.
-      changes("gone", `Gone: only on ${other.day}`, "gone", { against: "packets" }, swapped)),
+      changes("gone", `Gone: only on ${other.day}`, "gone", { against: unitOf(state) }, swapped)),
   ];
 }
 

@@ -5,7 +5,7 @@ import { fitField } from "./fitting.js";
 import { FILTERS, go, href } from "./link.js";
 
 const LINES_SHOWN = 4;
-const SHORT_FIELDS = { hour: "0-23", new_since: "30d" };
+const SHORT_FIELDS = { hour: "0-23", new_since: "30d", service: "tcp/445", count: "packets" };
 
 const common = (name, error) => ({ name, spellcheck: "false", "aria-invalid": error?.field === name && "true" });
 

@@ -40,12 +40,13 @@ export function findingList(state, { found, notes, instead }) {
 // A finding is of the whole day, so the other filters might hide it from the page that it leads to.
 const wholeDay = ({ version, exclude }, { day }) => ({ day, version, exclude });
 
-const item = (state, { kind, address, peer, hours, hours_text, recurring, direction, why, command, sent_bytes, received_bytes, services }, namesDay) =>
+const item = (state, { kind, address, peer, hours, hours_text, recurring, direction, why, command, sent_bytes, received_bytes, services, taps, start, rate }, namesDay) =>
   h("li", {},
     h("span", { class: `badge ${kind}` }, kind), " ",
     kind === "quiet-tap" ? h("a", { href: href({ view: "filling", ...scope(state), version: null }) }, address) : addressLink(state, address),
     peer && [" and ", addressLink(state, peer)], " ",
     h("span", { class: "when" }, namesDay && `${state.day}, `, `hour${hours.length === 1 ? "" : "s"} ${hours_text}`, direction && ` · ${direction}`, recurring && " · recurring"),
-    h("p", {}, why, sent_bytes != null &&
-      `. In those hours it sent ${exact(sent_bytes)} bytes and received ${exact(received_bytes)}; its busiest services that day: ${services.join(", ") || "–"}`),
+    h("p", {}, [why, start && `It began at ${start.slice(11, 16)}`, rate && `${rate} packets a second ${start ? "in its busiest minute" : "on average over its hours"}`,
+      sent_bytes != null && `In those hours it sent ${exact(sent_bytes)} bytes and received ${exact(received_bytes)}`,
+      services.length && `Services: ${services.join(", ")}`, taps.length && `Taps: ${taps.join(", ")}`].filter(Boolean).join(". ")),
     h("code", {}, command));

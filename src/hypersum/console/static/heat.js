@@ -4,7 +4,7 @@ import { legend, logShare, shade } from "./charts.js";
 import { exact, h, svg } from "./dom.js";
 import { field as input, mistake, submitTo } from "./filters.js";
 import { breakable } from "./fitting.js";
-import { go, href } from "./link.js";
+import { go, href, unitOf } from "./link.js";
 
 const ZOOM_BITS = 4;
 const [LEFT, TOP, SIZE] = [18, 18, 512];
@@ -32,7 +32,7 @@ export function heatMap(state, { width, axes, cells }) {
   const values = cells.map((cell) => cell[2]);
   const [least, most] = [Math.min(...values), Math.max(...values)];
   const packets = new Map(cells.map(([row, column, value]) => [`${row},${column}`, value]));
-  const resting = `${exact(values.reduce((sum, value) => sum + value, 0))} packets. Click to zoom.`;
+  const resting = `${exact(values.reduce((sum, value) => sum + value, 0))} ${unitOf(state)}. Click to zoom.`;
   const readout = h("p", { class: "readout" }, resting);
   const cursor = svg("rect", { class: "cursor", width: boxes[1] * units[1], height: boxes[0] * units[0] });
   const field = svg("rect", { class: "field", width: SIZE, height: SIZE });
@@ -45,7 +45,7 @@ export function heatMap(state, { width, axes, cells }) {
     cursor.setAttribute("x", (column - (column % boxes[1])) * units[1]);
     cursor.setAttribute("y", (row - (row % boxes[0])) * units[0]);
     const value = packets.get(`${row},${column}`) ?? 0;
-    readout.replaceChildren(h("span", {}, breakable(prefix(0, row)), " → ", breakable(prefix(1, column)), `: ${exact(value)} packets`));
+    readout.replaceChildren(h("span", {}, breakable(prefix(0, row)), " → ", breakable(prefix(1, column)), `: ${exact(value)} ${unitOf(state)}`));
   };
   const ticks = (axis) => sides[axis] < 4 ? [0] : width === 32 ? [0, 1, 2, 3] : [0, 2];
   const tick = (axis, quarter) => prefix(axis, (quarter * sides[axis]) / 4, width);

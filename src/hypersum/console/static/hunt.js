@@ -4,7 +4,7 @@ import { chosenHours, degreePlot, hourBars } from "./charts.js";
 import { card, figures, h, later, nothing } from "./dom.js";
 import { findingList } from "./findings.js";
 import { heatMap, windowForm } from "./heat.js";
-import { filtersOf, href } from "./link.js";
+import { filtersOf, href, inUnit, unitOf } from "./link.js";
 import { list } from "./lists.js";
 
 const LISTS = {
@@ -15,8 +15,8 @@ const LISTS = {
   links: ["Busiest links", { src: "src", dst: "dst", value: "packets" }],
 };
 
-export const headline = ({ totals, stats }) => [
-  ["Packets", totals.packets], ["Links", stats.n_links], ["Sources", stats.n_sources],
+export const headline = (state, { totals, stats }) => [
+  [inUnit(state, "Packets"), totals.packets], ["Links", stats.n_links], ["Sources", stats.n_sources],
   ["Destinations", stats.n_destinations], ["Largest fan-out", stats.max_fan_out],
   ["Largest fan-in", stats.max_fan_in], ["Unaddressed", totals.unaddressed],
 ];
@@ -27,25 +27,25 @@ export function huntView(state, { panel, each, groups }) {
   const map = panel("heat", { rows: state.rows, columns: state.columns })
     .then((found) => heatMap(state, found), (error) => windowForm(state, [state.rows, state.columns], [], error));
   return [
-    part((found) => figures(...headline(found))),
+    part((found) => figures(...headline(state, found))),
     h("div", { class: "columns" },
-      card("heat", "Packets from sources (down) to destinations (across)", later(map)),
+      card("heat", inUnit(state, "Packets from sources (down) to destinations (across)"), later(map)),
       h("div", { class: "stack" },
-        card("hours", `Packets and links by ${each ?? "hour"}`, later(each
+        card("hours", inUnit(state, `Packets and links by ${each ?? "hour"}`), later(each
           ? panel("series", { each }).then((periods) =>
-            ["packets", "links"].map((unit) => hourBars(periods.map((period) => period[unit]), unit, periodOptions(state, periods))))
+            ["packets", "links"].map((unit) => hourBars(periods.map((period) => period[unit]), inUnit(state, unit), periodOptions(state, periods))))
           : panel("hourly").then((hours) => hourly(state, hours)))),
         card("degrees", "Degrees", part(({ totals, degrees, caveats }) => (totals.cells
           ? [degreePlot(degrees.fan_out, "sources"), degreePlot(degrees.fan_in, "destinations")] : nothing({ caveats }))))),
       card("findings", each ? "Findings of these whole days" : "Findings of the whole day",
         later(panel("findings", { ...filtersOf({ exclude: state.exclude }), all: state.all, all_hours: 1 }).then((found) => findingList(state, found))))),
     h("div", { class: "lists" }, Object.entries(LISTS).map(([by, [title, columns]]) =>
-      card(by, title, list(state, by, columns, (n) => panel("top", { by, n }), overview.then(({ top, caveats }) => ({ entries: top[by], caveats })))))),
+      card(by, inUnit(state, title), list(state, by, { ...columns, value: inUnit(state, columns.value) }, (n) => panel("top", { by, n }), overview.then(({ top, caveats }) => ({ entries: top[by], caveats })))))),
     state.either && !state.new_since?.trim() && onRequest("seen", "Peers of the addresses at either end", () => list(state, "seen",
       { address: "address", peer: "peer", first: "first", last: "last", peers: "peers", sent: "sent", received: "received" },
       (n) => panel("seen", { links: 1, n }))),
-    groups.map((group) => onRequest("groups", `Packets between the groups of ${group}`, () => list(state, "groups",
-      { from: "from", to: "to", value: "packets" }, (n) => panel("top", { by: "links", group, n })
+    groups.map((group) => onRequest("groups", `${inUnit(state, "Packets")} between the groups of ${group}`, () => list(state, "groups",
+      { from: "from", to: "to", value: unitOf(state) }, (n) => panel("top", { by: "links", group, n })
         .then(({ entries, caveats }) => ({ caveats, entries: entries.map(({ src, dst, value }) => ({ from: src, to: dst, value })) }))))),
   ];
 }
@@ -66,6 +66,6 @@ export const hourOptions = (state) => ({
 });
 
 const hourly = (state, hours) => [
-  hourBars(hours.map((hour) => hour.packets), "packets", hourOptions(state)),
+  hourBars(hours.map((hour) => hour.packets), unitOf(state), hourOptions(state)),
   hourBars(hours.map((hour) => hour.cells), "links", hourOptions(state)),
 ];

@@ -32,7 +32,7 @@ export function pinLife(day, days) {
   return { day, check, isDeleted: () => deleted };
 }
 
-// Charts, findings and services show whole days, whichever hours are selected.
+// Charts and findings show whole days, whichever hours are selected.
 const otherHours = (pin) => pin.other_hours.map((text) => `In figures of whole days, ${text}`);
 
 // A page shows its caveats, so it passes over missing days. It reads those that still fill as they are so far.

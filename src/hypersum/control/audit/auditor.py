@@ -144,18 +144,22 @@ class Auditor:
         unlisted = self._reader.unread_snapshots.keys() | self._reader.settled.keys()
         unlisted.update([CAPTURES] if self._reader.unread_ledgers else ())
         forkable = state.forkable
+        owners = dict[str, tuple[tuple[str, ...], str]]()  # A large file has dozens of leaves and carries.
         async for blob, nodes in paced(audit.unclaimed.items(), self._rest_s):
-            size = sum(stocks[node].sizes[blob] for node in nodes)
-            if days := holdings.days_keeping(blob):
-                sizes[section_of(blob)][days] += size
-            elif record := unexplained.keeping(blob):
-                unexplained_sizes[section_of(blob)][record] += size
+            size = sum([stocks[node].sizes[blob] for node in nodes])
+            if (stem := blob.partition(".")[0]) not in owners:
+                owners[stem] = holdings.days_keeping(blob), section_of(blob)
+            days, section = owners[stem]
+            if days and not holdings.is_spent(blob, days):
+                sizes[section][days] += size
+            elif not days and (record := unexplained.keeping(blob)):
+                unexplained_sizes[section][record] += size
             elif folder_of(blob) in unlisted or (
                 folder_of(blob) == JOURNAL and epoch_of(owner_of(blob)) < forkable
             ):
-                litter[section_of(blob)].update(())  # It is looked at again, but can't be counted on.
+                litter[section].update(())  # It is looked at again, but can't be counted on.
             else:
-                litter[section_of(blob)].update({node: stocks[node].sizes[blob] for node in nodes})
+                litter[section].update({node: stocks[node].sizes[blob] for node in nodes})
                 for node in nodes if watermark.is_aborted(owner_of(blob)) else ():
                     garbage[node].append(blob)
         await self._remove(garbage)

@@ -19,7 +19,8 @@ from msgspec.structs import replace
 from hypersum.plan.manifest import Part
 from hypersum.plan.stored import CAPTURES, Ref, Stripe
 from hypersum.protocol.placement import group_of, index_of, slot_name
-from hypersum.store.blob_names import JOURNAL, capture_section, epoch_of, folder_of, owner_of
+from hypersum.store.blob_names import JOURNAL, TABLE_LEAVES, capture_section, epoch_of, folder_of, owner_of
+from hypersum.store.kept import CaptureKey
 
 BATCH_BLOBS, BATCH_SECTIONS = 50_000, 64  # At most about so many share one survey of all nodes.
 
@@ -27,7 +28,6 @@ _decode_rows = msgspec.msgpack.Decoder(list[tuple[str, bytes, int]]).decode
 _decode_upload = msgspec.msgpack.Decoder(tuple[list[Stripe], str, str]).decode
 
 Roots = tuple[Part, ...]  # Those of a `Snapshot`.
-CaptureKey = tuple[str, int]  # An upload's id and a hash of its stripes: one ticket may end several files.
 
 
 class Holding(Struct, frozen=True, gc=False):
@@ -100,6 +100,7 @@ class Holdings:
         self._snapshots: dict[str, dict[Roots, Packed]] = {}  # By day, the newest first.
         self._uploads: dict[str, dict[str, list[_Upload]]] = defaultdict(dict)  # By section and owner.
         self._captures: dict[str, set[CaptureKey]] = {}  # By day.
+        self._needed: dict[str, set[str]] = {}  # By day, the owners of the leaves that its table still needs.
         self._journal: list[Ref] = []
 
     def snapshots(self, day: str) -> Mapping[Roots, Packed]:
@@ -134,24 +135,41 @@ class Holdings:
         upload.days += (day,)
         return {section}
 
-    def keep_only(self, day: str, keys: set[CaptureKey]) -> set[str]:
-        """Let go of a day's other captures."""
-        changed = set()
-        for owner, stripes_hash in self._captures.get(day, set()) - keys:
-            changed.add(section := capture_section(epoch_of(owner)))
-            uploads = self._uploads[section][owner]
-            upload = next(one for one in uploads if one.stripes_hash == stripes_hash)
-            upload.days = tuple(other for other in upload.days if other != day)
-            if not upload.days:
-                uploads.remove(upload)
-            if not uploads:
-                del self._uploads[section][owner]
-            if not self._uploads[section]:
-                del self._uploads[section]
-        self._captures[day] = self._captures.get(day, set()) & keys
+    def let_go(self, day: str, key: CaptureKey) -> set[str]:
+        if not self.keeps(day, key):
+            return set()
+        owner, stripes_hash = key
+        uploads = self._uploads[section := capture_section(epoch_of(owner))][owner]
+        upload = next(one for one in uploads if one.stripes_hash == stripes_hash)
+        upload.days = tuple(other for other in upload.days if other != day)
+        if not upload.days:
+            uploads.remove(upload)
+        if not uploads:
+            del self._uploads[section][owner]
+        if not self._uploads[section]:
+            del self._uploads[section]
+        self._captures[day].remove(key)
         if not self._captures[day]:
             del self._captures[day]
+        return {section}
+
+    def keep_only(self, day: str, keys: Set[CaptureKey]) -> set[str]:
+        """Let go of a day's other captures."""
+        others = [key for key in self._captures.get(day, ()) if key not in keys]
+        return {section for key in others for section in self.let_go(day, key)}
+
+    def put_needed(self, day: str, owners: set[str]) -> set[str]:
+        """Call this before the day's new captures are put, whose leaves would otherwise pass for spent."""
+        changed = {capture_section(epoch_of(owner)) for owner in self._needed.pop(day, set()) - owners}
+        if owners:
+            self._needed[day] = owners
         return changed
+
+    def is_spent(self, blob: str, days: Iterable[str]) -> bool:
+        """Whether it has an upload's leaves of the table, and none of these days needs them."""
+        return f".{TABLE_LEAVES}-" in blob and not any(
+            owner_of(blob) in self._needed.get(day, ()) for day in days
+        )
 
     def sections(self) -> list[str]:
         return [JOURNAL, *self._uploads, *self._snapshots]
@@ -160,7 +178,7 @@ class Holdings:
         return {capture_section(epoch_of(owner)) for owner, _ in self._captures.get(day, ())}
 
     def days_keeping(self, blob: str) -> tuple[str, ...]:
-        """Return the days that keep the upload which made a blob. Its leaves last as long as its shards."""
+        """Return the days that keep the upload which made a blob. Its links' leaves last as long."""
         return tuple(day for upload in self._uploads_of(blob) for day in upload.days)
 
     def _uploads_of(self, blob: str) -> Sequence[_Upload]:

@@ -12,7 +12,7 @@ from hypersum.plan.manifest import Part
 from hypersum.plan.receipt import Receipt
 from hypersum.plan.stored import Ref, Stripe
 from hypersum.protocol.messages import ShowCopies
-from hypersum.work.round import Contents
+from hypersum.work.round import Contents, read_contents
 from hypersum.work.site import all_of
 
 Holders = tuple[str, ...]
@@ -60,6 +60,12 @@ async def require_whole(
     await all_of(map(show, refs))
 
 
+async def require_roots(term: Term, day: str, roots: Iterable[Part], copies: int = 1) -> None:
+    """Raise unless these manifests, and all that they name, have so many copies."""
+    for root in roots:
+        await require_whole(term, day, await read_contents(term.storage, root), copies, root)
+
+
 async def are_in_place(term: Term, stripes: Iterable[Stripe]) -> bool:
     """Whether each node that should have one of their shards or copies says that it has.
 
@@ -70,7 +76,7 @@ async def are_in_place(term: Term, stripes: Iterable[Stripe]) -> bool:
 
 async def have_leaves(term: Term, receipts: Iterable[Receipt]) -> bool:
     """Whether each of their pieces has its leaves, sound and on nodes that answer."""
-    refs = (leaf.ref for receipt in receipts for piece in receipt.segment.pieces for leaf in piece.leaves)
+    refs = (leaf.ref for receipt in receipts for leaf in receipt.segment.link_leaves)
     members = [(term.state.layout.member(ref.holders[0]), ref.blob) for ref in refs]
     copies = [(member.id, blob) for member, blob in members if member and member.id not in term.state.down]
     return len(copies) == len(members) and await are_held(term.follower, copies, verified=True)

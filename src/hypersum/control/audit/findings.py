@@ -277,19 +277,24 @@ class Redundancy:
 
     def lost(self, day: str) -> dict[Holding, int]:
         """Return the copies that each lacks. A capture whose packets all lie in sound ones is no loss."""
+        return self._lost(day)[0]
+
+    def _lost(self, day: str) -> tuple[dict[Holding, int], set[tuple[str, str]]]:
+        """Also return each lost capture's origin and id. A batch has many, and its `Holding` names one."""
         lost = self._totals.lost.get(day, {})
-        if (loss := Loss(_stripes(lost))).captures and (ledger := self._index.loaded(day)):
-            receipts = ledger.receipts
-            gone = [index for index, receipt in enumerate(receipts) if loss.has(receipt)]
-            unkept = (index for index, receipt in enumerate(receipts) if not receipt.segment.is_readable)
-            expired = *range(self._index.day(day).expired), *unkept
-            firsts = ledger.share_out(0, len(receipts), {*gone, *expired}, adds_last=False)
-            segments = {index: receipts[index].segment for index in gone}
-            needed = (one.stored for index, one in segments.items() if one.adds_any(firsts[index], one.end))
-            loss = Loss(frozenset(stripe for stored in needed if stored for stripe in stored.stripes))
-        return {
-            kept: copies for kept, copies in lost.items() if not kept.receipt or kept.stripe in loss.captures
-        }
+        if not ((loss := Loss(_stripes(lost))).captures and (ledger := self._index.loaded(day))):
+            return dict(lost), {(kept.origin, kept.receipt) for kept in lost if kept.receipt}
+        receipts = ledger.receipts
+        gone = {index: receipt.segment for index, receipt in enumerate(receipts) if loss.has(receipt)}
+        unkept = (index for index, receipt in enumerate(receipts) if not receipt.segment.is_readable)
+        expired = *range(self._index.day(day).expired), *unkept
+        firsts = ledger.share_out(0, len(receipts), {*gone, *expired}, adds_last=False)
+        needed = [one for index, one in gone.items() if one.adds_any(firsts[index], one.end)]
+        stripes = {stripe for one in needed if one.stored for stripe in one.stored.stripes}
+        return (
+            {kept: copies for kept, copies in lost.items() if not kept.receipt or kept.stripe in stripes},
+            {(one.origin, one.id) for one in needed},
+        )
 
     def last_gone(self, day: Day) -> int:
         """Return the number of the last published receipt whose capture may be lost, or is no longer kept."""
@@ -310,10 +315,11 @@ class Redundancy:
         return self._totals.capture_bytes[day], self._sizes.get(day, {}).get((day,), 0)
 
     def usage(self, day: Day) -> DayUsage:
-        name, totals, gone = day.day, self._totals, self.lost(day.day)
+        name, totals, (gone, captures) = day.day, self._totals, self._lost(day.day)
         if is_remade := self._is_remade(name):
             gone = {kept: copies for kept, copies in gone.items() if kept.kind != "matrix"}
-        lost = {f"{k.origin} (receipt {k.receipt})" if k.receipt else k.stripe.blob for k in gone}
+        lost = {f"{origin} (receipt {receipt})" for origin, receipt in captures}
+        lost.update(kept.stripe.blob for kept in gone if not kept.receipt)
         capture_bytes, matrix_bytes = self.stored_bytes(name)
         seen = bool(capture_bytes or matrix_bytes or lost or not day.receipts)
         return DayUsage(
@@ -348,6 +354,14 @@ class Redundancy:
         blobs = {kept.stripe.blob for kept in self.lost(name) if kept.kind == "matrix"}
         unlisted = self._has_lost_receipts(day, blobs)
         return Loss(captures=_stripes(self.lost(name)), snapshot=bool(blobs), receipts=unlisted)
+
+    def lost_so_far(self, name: str) -> Loss | None:
+        """Return the lost captures, if no node has changed since they were found. Later ones may be lost too.
+
+        A day of live taps gains receipts during every audit, so `loss` never speaks for it.
+        """
+        lost = self.lost(name) if self.is_current and self._index.is_loaded(name) else {}
+        return Loss(_stripes(lost)) if lost and all(kept.receipt for kept in lost) else None
 
     def hurry(self, day: str) -> None:
         """Audit a day now and on the coordinator, as for an operator who is waiting."""

@@ -11,7 +11,7 @@ import logging
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
-from hypersum.control.audit.blob_index import CaptureKey, Holdings, Packed, Roots
+from hypersum.control.audit.blob_index import Holdings, Packed, Roots
 from hypersum.node.transport import as_error
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import Manifest, Part
@@ -162,7 +162,7 @@ class CatalogReader:
                 unread.add(root)
                 tables[root], later = Packed(refs), None  # What is known, so that an audit names the loss.
             if len(tables) == 1:
-                listed = (run.part for manifest in manifests for run in manifest.lists)
+                listed = (part for manifest in manifests for run in manifest.lists for part in run.parts)
                 lists = frozenset(part.ref.blob for part in (root[0], *listed))
         _put(self._successors, name, successors)
         _put(self._lists, name, lists if tables else frozenset())
@@ -173,23 +173,33 @@ class CatalogReader:
         if self.settled.pop(name, None):
             changed.add(name)
 
+    async def _needed_by_table(self, name: str) -> set[str]:
+        """Return the uploads whose leaves a day's table has yet to add, or may have to add again."""
+        ledger, newest = await self._index.ledger(name), self._index.day(name).newest
+        table = newest.table if newest and not newest.weak else None
+        added = max(table.cutoff, table.spent) if table else 0
+        owners = (ledger.receipts[at].segment.owner for at in ledger.real_from(added))
+        return set(filter(None, owners))  # A receipt that had expired in format 1 names none.
+
     async def _read_captures(self, name: str, changed: set[str]) -> None:
-        index, loaded = self._index, self._index.is_loaded(name)
+        index, holdings, loaded = self._index, self._holdings, self._index.is_loaded(name)
         try:
-            receipts = await index.kept(name)
+            kept = await index.kept(name)
+            needed = await self._needed_by_table(name) if kept.counts else set()
         except Exception as error:
             log.warning("can't read the receipts of %s: %s", name, as_error(error))
             self.unread_ledgers.add(name)
             return
-        kept = set[CaptureKey]()
-        async for receipt in paced(receipts):
-            if stored := (segment := receipt.segment).stored:
-                kept.add(key := (segment.upload, hash(stored.stripes)))
-                if not self._holdings.keeps(name, key):
-                    changed |= self._holdings.keep_capture(
-                        name, key, stored.stripes, segment.id, segment.origin
-                    )
-        changed |= self._holdings.keep_only(name, kept)
+        changed |= holdings.put_needed(name, needed)
+        async for key in paced([*kept.changes]):
+            # Nothing may come between taking a change and making it, since the pass may be cancelled.
+            if not (own := kept.changes.pop(key)):
+                changed |= holdings.let_go(name, key)
+            elif not holdings.keeps(name, key):
+                changed |= holdings.keep_capture(name, key, own.stripes, own.receipt, own.origin)
+        if kept.is_new:
+            changed |= holdings.keep_only(name, kept.counts.keys())
+            kept.is_new = False
         self.unread_ledgers.discard(name)
         day = index.day(name)
         if not loaded and day.published == day.receipts and not self._is_busy(name):

@@ -32,7 +32,7 @@ UNEVEN_LEAVES = 2  # A leaf lies where its piece was counted.
 SAME_SIZE = 1.05  # A control node, for one, has a little less room than its like.
 # A zone's last node gains all that the lost one held of a day's matrices, which may be twice the average.
 REPAIR_GROWTH = 2
-MEASURES_GROWTH = 3  # A day's bytes and services take twice the room of its packets, and their leaves more.
+TABLE_GROWTH = 3  # A table takes 1.6 to 4 times the room of its links (journal/format-7.md).
 
 
 def displaced(term: Term) -> str:
@@ -155,8 +155,7 @@ def _fits(state: State, roomy: dict[str, NodeReport], file: WantRoom, away: Coll
 
 def _forms(state: State, size: int) -> list[tuple[int, int]]:
     """Return the ways to store a file, as so many pieces in so many shards. The last takes least room."""
-    machines = {state.layout.machine_of(member.id) for member in state.layout.ring}
-    may_code = len(machines) >= SHARDS and state.settings.data_stripes > 1 and not is_small(size)
+    may_code = state.layout.ring_machines >= SHARDS and state.settings.data_stripes > 1 and not is_small(size)
     return [(1, state.layout.copies), *[(DATA_SHARDS, SHARDS)] * may_code]
 
 
@@ -240,16 +239,15 @@ def repair_share(state: State, sizes: Collection[tuple[int, int]]) -> float:
 
 
 def owed_share(state: State, days: Collection[Day], redundancy: Redundancy) -> float:
-    """Return the share that it must keep free for the bytes that the oldest of these days still lacks.
+    """Return the share that it must keep free for the table that the oldest of these days still lacks.
 
-    They are those with published captures. If one has its bytes, its captures can make that room.
+    They are those with published captures. If one has its table, its captures can make that room.
     """
-    if not days or not all(day.owes_measures for day in days):
+    if not days or not all(day.owes_table for day in days):
         return 0
     day = min(days, key=lambda day: day.day)
-    assert day.newest and day.newest.measured
-    done, (captures, matrices) = day.newest.measured.cutoff / day.included, redundancy.stored_bytes(day.day)
-    needed = matrices * MEASURES_GROWTH * (1 - done) / (1 + (MEASURES_GROWTH - 1) * done)
+    done, (captures, matrices) = day.next_table.cutoff / day.included, redundancy.stored_bytes(day.day)
+    needed = matrices * TABLE_GROWTH * (1 - done) / (1 + (TABLE_GROWTH - 1) * done)
     return _share_of_held(state, min(needed, captures))
 
 

@@ -1,10 +1,12 @@
 """Who may send, read and administer, and which taps must sign a day off."""
 
 import os
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from hypersum.control.calls.readers import Steps, one_step
+from hypersum.control.calls.watchers import Watchers
 from hypersum.control.state import events
 from hypersum.control.state.clock import AGREE_S
 from hypersum.control.state.tables import FORMER_KEYS, TAPS_SET, under
@@ -20,7 +22,7 @@ from hypersum.protocol.view import Grant
 
 class Admin:
     def __init__(self, term: Term, admin_token: str) -> None:
-        self._term, self._state = term, term.state
+        self._term, self._state, self._watchers = term, term.state, Watchers()
         if not term.state.grants:
             self._make_token(api.Token("admin", "admin", None, term.now_s()), first_digest(admin_token))
 
@@ -29,8 +31,7 @@ class Admin:
 
     def require_grant(self, digest: bytes) -> None:
         """The node that took the request checked its token, but that may be long ago."""
-        own = (grant.token for grant in self._state.honoured if grant.digest == digest)
-        if digest and all(token.has_expired(self._term.now_s()) for token in own):
+        if digest and all(token.has_expired(self._term.now_s()) for token in self._state.tokens_with(digest)):
             raise Denied("the token was revoked or expired while the request was under way")
 
     def heard(self, name: str, acknowledged: Segment | None = None) -> None:
@@ -44,7 +45,16 @@ class Admin:
         self._term.commits.stage({TAPS_SET + name: at for name in (call.tap, *call.others)})
 
     def list_taps(self, _: api.ListTaps) -> Steps[list[api.Tap]]:
-        return one_step(lambda: [tap for _, tap in sorted(self._state.taps.items())])
+        return one_step(self.taps)
+
+    def taps(self) -> list[api.Tap]:
+        """Return all taps, with their watchers."""
+        return [self._watchers.added_to(tap) for _, tap in sorted(self._state.taps.items())]
+
+    async def check_in(self, is_archived: Callable[[str], bool], call: api.CheckIn) -> list[str]:
+        if call.watcher and call.tap in self._state.taps:
+            self._watchers.note(call.tap, call.watcher, self._term.now_s())
+        return list(filter(is_archived, call.days))
 
     async def create_token(self, call: api.CreateToken) -> None:
         if call.lifetime_s and self._state.clock.doubt_s > AGREE_S:

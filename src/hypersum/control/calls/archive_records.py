@@ -15,6 +15,9 @@ HOME, VERSIONS, RUNS = f"{PREFIX}home", f"{PREFIX}versions/", f"{PREFIX}runs"
 KEPT_VERSIONS = 64  # Of a day. An archive that ends with an older one needs `archive --choose`.
 KEPT_PLACES = 16
 SHOWN_S = 26 * 3600  # So that a daily job's failure is always shown, and a mistyped address isn't for long.
+# A day stays so long after a tap has last asked about it, so that a daily `send` finds it too.
+KEPT_FOR_TAPS_S, ASKED_EVERY_S = 26 * 3600, 3600
+FOR_TAPS = "taps have kept its files for the archive, and get a day to have them confirmed and remove them"
 UNENDED = "it was killed, or was still running when the next began"
 
 
@@ -26,6 +29,10 @@ class _Versions(Struct, frozen=True, omit_defaults=True):
     discarded: tuple[bytes, ...] = ()  # The operator has deleted them while they were whole.
     is_vouched: bool = False  # Since that deletion, the operator has published the day or chosen its life.
     replaced: tuple[bytes, ...] = ()  # They were discarded, and their replacement has left the cluster too.
+    archived: bytes = b""  # The last that the home is known to have whole.
+    home: str = ""  # The id of that home.
+    asked_s: float = 0  # About when a tap last asked if it is archived, or when it was, if that is later.
+    aged: tuple[str, api.Aging] = ("", "")  # A `Day.off_site`, and the last that the home has done with it.
 
 
 def _joined(*groups: Iterable[bytes]) -> tuple[bytes, ...]:
@@ -56,6 +63,38 @@ class Versions:
         if day.publication:
             own = self._of(day)
             self._put(day, replace(own, given=_joined(own.given, [day.publication.manifest.digest])))
+
+    def note_archived(self, day: Day, digest: bytes, home: str) -> None:
+        """Note a run's word that the home has a version. An older one says nothing."""
+        if day.publication and day.publication.manifest.digest == digest:
+            own = self._of(day)
+            asked_s = own.asked_s and self._term.now_s()
+            self._put(day, replace(own, archived=digest, home=home, asked_s=asked_s))
+
+    def is_archived(self, day: Day, home: str) -> bool:
+        """Return whether that home has all that the day has."""
+        own = self._of(day)
+        is_noted = day.publication and (day.publication.manifest.digest, home) == (own.archived, own.home)
+        return bool(day.off_site or (is_noted and day.published == day.receipts))
+
+    def note_aged(self, day: Day, call: api.NoteAged) -> None:
+        if call.off_site == day.off_site and self.aged(day) != "remove":
+            self._put(day, replace(self._of(day), aged=(call.off_site, call.done)))
+
+    def aged(self, day: Day) -> api.Aging:
+        off_site, done = self._of(day).aged
+        return done if off_site == day.off_site else ""
+
+    def note_asked(self, day: Day) -> None:
+        """Note that a tap keeps files of the day for the archive."""
+        own, now_s = self._of(day), self._term.now_s()
+        if day.receipts and now_s >= own.asked_s + ASKED_EVERY_S:
+            self._put(day, replace(own, asked_s=now_s))
+
+    def why_kept(self, day: Day) -> str:
+        """Return a reason if taps may still need the day: once expired, it confirms none of their files."""
+        asked_s = self._of(day).asked_s
+        return FOR_TAPS if asked_s and self._term.now_s() < asked_s + KEPT_FOR_TAPS_S else ""
 
     def discard(self, day: Day) -> None:
         """Note the operator's word that none of the day's versions so far is to outlast a replacement."""

@@ -4,11 +4,12 @@ from collections.abc import Awaitable, Callable, Mapping
 
 from msgspec.structs import replace
 
-from hypersum.control.audit.copy_check import require_whole
+from hypersum.archive.entries import Entry
+from hypersum.control.audit.copy_check import require_roots
 from hypersum.control.audit.findings import Redundancy
 from hypersum.control.calls.archive_records import HOME, Runs, Versions
 from hypersum.control.calls.days import allowed_silences
-from hypersum.control.calls.readers import Steps, page
+from hypersum.control.calls.readers import Steps, each, page
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.state.incomplete_days import Doubts
 from hypersum.control.state.tables import TAPS_SET
@@ -16,14 +17,15 @@ from hypersum.control.state.term import Term
 from hypersum.errors import Busy, Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan import records
+from hypersum.plan.columns import Columns
 from hypersum.plan.day import Day, Snapshot
-from hypersum.plan.manifest import Manifest
+from hypersum.plan.manifest import DayInfo, Manifest
+from hypersum.plan.retraction import require_known
 from hypersum.protocol import api
 from hypersum.protocol.uploads import OpenUpload
 from hypersum.store.blob_names import owner_of
 from hypersum.store.index import DayIndex
 from hypersum.work.pages import read_manifest
-from hypersum.work.round import read_contents
 
 KEPT_MENDINGS = 16  # After so many in a row, an archive must have had one of them to mend the day again.
 _LEASE = OpenUpload("", (), resumable=True)
@@ -46,15 +48,83 @@ class Archiving:
         self._versions, self._runs = Versions(term, entries), Runs(term, entries)
 
     @property
-    def _home_place(self) -> str:
+    def home_place(self) -> str:
         return self._home.place if self._home else ""
 
+    @property
+    def _home_id(self) -> str:
+        return self._home.id if self._home else ""
+
     async def note_run(self, call: api.NoteRun) -> None:
-        self._runs.note(call, self._home_place)
+        self._runs.note(call, self.home_place)
+
+    async def note_archived(self, call: api.NoteArchived) -> str:
+        day = self._index.day(call.day)
+        if call.archive == self._home_id:
+            self._versions.note_archived(day, call.manifest, call.archive)
+        return self._versions.why_kept(day)
+
+    async def note_aged(self, call: api.NoteAged) -> None:
+        self._versions.note_aged(self._index.day(call.day), call)
+
+    def _aging(self, day: Day) -> api.Aging:
+        """Return what the settings ask for an expired day, and the home hasn't done."""
+        settings, done = self._term.state.settings, self._versions.aged(day)
+        if not (day.off_site and self._term.may_expire) or done == "remove":
+            return ""
+        if self._is_older(day, settings.keep_archived_days):
+            return "remove"
+        return "thin" if not done and self._is_older(day, settings.keep_hours_days) else ""
+
+    def _is_older(self, day: Day, days: float) -> bool:
+        """Whether the clock and the taps both say so, since a single server's clock has none to outvote it.
+
+        The taps do once they have sent that many later days, whose dates may be as wrong as the clock. A day
+        counts if it is published and signed off, or has expired. Stray times alone bring about neither.
+        """
+        now_s = self._term.now_s()
+        if not days or now_s <= start_s(day.day) + (1 + days) * DAY_S:
+            return False
+        sent = (
+            name
+            for name, one in self._index.days.items()
+            if one.off_site or (one.signed_off and one.publication)
+        )
+        return sum(day.day < name and start_s(name) <= now_s for name in sent) >= days
+
+    def list_expired(self, call: api.ListExpired) -> Steps[api.Expired]:
+        def info(day: Day) -> DayInfo | None:
+            if not (entry := Entry.parse(day.off_site)) or self._versions.aged(day) == "remove":
+                return None
+            return None if day.day in elsewhere else DayInfo(day.day, entry.version, entry.packets)
+
+        if call.day:
+            day = self._index.day(call.day)
+            return api.Expired(self._home, held=self._held(day) if day.off_site else None)
+        elsewhere = set(self._home.elsewhere if self._home else ())
+        days = yield from each([day for day in self._index.days.values() if day.off_site], info)
+        return api.Expired(self._home, tuple(days))
+
+    def unarchived_s(self) -> float:
+        """No run vouches for a day whose bytes can never be added up, so such days don't count."""
+        days = (
+            name
+            for name, day in self._index.days.items()
+            if (own := day.publication) and (own.is_whole or day.expired < day.receipts)
+            if not self._versions.is_archived(day, self._home_id)
+        )
+        return (
+            max(0, self._term.now_s() - start_s(oldest) - DAY_S) if (oldest := min(days, default="")) else 0
+        )
+
+    def may_free(self, name: str) -> bool:
+        """Answer a tap that keeps files of a day: return whether the home has all that the day has."""
+        self._versions.note_asked(day := self._index.day(name))
+        return self._versions.is_archived(day, self._home_id)
 
     def troubles(self) -> dict[str, str]:
         """Return why runs fail, by the places of their archives."""
-        return self._runs.troubles(self._home_place)
+        return self._runs.troubles(self.home_place)
 
     async def delete(
         self, carry_out: Callable[[api.Delete], Awaitable[api.Deletion]], call: api.Delete
@@ -62,6 +132,9 @@ class Archiving:
         """Have a day deleted, and note that for archives. To clear a damaged day rejects nothing of it."""
         before = self._index.day(call.day)
         is_whole = before.receipts and not (call.give_up or self._redundancy.usage(before).lost_count)
+        is_plain = before.receipts and not (call.give_up or call.dry_run or call.captures_only)
+        if is_plain and not is_whole and self._redundancy.loss(call.day) is None:  # It may just be mended.
+            raise Busy(f"the copies of {call.day} are being counted first")
         deletion = await carry_out(call)
         if is_whole and not (call.dry_run or call.captures_only):
             self._versions.discard(before)
@@ -132,13 +205,15 @@ class Archiving:
     def _held(self, day: Day) -> api.HeldDay:
         marks = self._marks(day)
         held = api.HeldDay(day.day, day.last_version, day.receipts > 0, day.off_site, marks=marks)
-        held = replace(held, replaces=self._versions.replaced_by(day))
+        is_archived = self._versions.is_archived(day, self._home_id)
+        held = replace(held, replaces=self._versions.replaced_by(day), is_archived=is_archived)
         self._versions.give(day)
         if not (own := day.publication):
             lacks_marks = bool(day.off_site) and day.erased is None
+            held = replace(held, aging=self._aging(day), is_removed=self._versions.aged(day) == "remove")
             return replace(held, lacks_marks=lacks_marks, off_site_files=day.off_site_files)
-        measured = own.measured if own.is_measured else None  # A later copy adds them.
-        state, snapshot = self._term.state, replace(own, committed_s=0.0, weak=False, measured=measured)
+        columns = Columns.of(own).spent(0) if own.is_whole else Columns()  # A later copy adds them.
+        state, snapshot = self._term.state, columns.given_to(replace(own, committed_s=0.0, weak=False))
         version = api.Version(day.day, f"{self._cluster}-{day.deleted}", snapshot, False, {}, day.taken_from)
         signed_off = day.signed_off if day.published == day.receipts else ()  # Else some are for later files.
         # One that was taken back is kept as long as a new one.
@@ -153,7 +228,7 @@ class Archiving:
             same_as=day.taken_from if snapshot.version == day.taken_version else "",
             is_lost=is_lost,
             equal_manifests=day.equal_manifests if is_lost else (),
-            measured=own.measured,
+            columns=Columns.of(own),
             lost_only_bytes=is_lost and self._redundancy.has_lost_only_bytes(day),
             last_gone=self._redundancy.last_gone(day),
             may_expire=may_expire,
@@ -165,7 +240,9 @@ class Archiving:
             return "a newer version is on its way"
         if day.expired < day.receipts:
             return "its captures are still kept"
-        return "" if self._term.may_expire else "the nodes don't agree on the time or the settings"
+        if not self._term.may_expire:
+            return "the nodes don't agree on the time or the settings"
+        return self._versions.why_kept(day)
 
     async def expire(self, call: api.Expire) -> None:
         held = self._held(self._index.day(call.day))
@@ -193,8 +270,7 @@ class Archiving:
         day, runner = self._index.day(call.day), self._rounds.runner
         try:
             await runner.require_copies(day)
-            if day.newest and day.newest.measured:
-                await runner.require_measures(call.day, day.newest.measured, 1)
+            await require_roots(self._term, call.day, Columns.of(day.newest).roots if day.newest else ())
         except (Unavailable, NotFound, Corrupt) as error:
             if self._index.day(call.day).newest != day.newest:  # What it has replaced may have gone.
                 raise Busy(f"{call.day} has just changed") from error
@@ -220,8 +296,7 @@ class Archiving:
             raise HypersumError(f"{root.ref.blob} is not the manifest of that version of {name}")
         # Each blob was written with all its copies. Those on a node that has died since are made again only
         # once the day names them, so waiting for them here would never end.
-        for own in snapshot.roots:
-            await require_whole(term, name, await read_contents(term.storage, own), root=own)
+        await require_roots(term, name, snapshot.roots)
         day, owner = self._index.day(name), owner_of(root.ref.blob)
         if term.state.halted:
             raise Busy(term.state.halted)
@@ -242,6 +317,9 @@ class Archiving:
             day = _mended(day, snapshot, term.now_s())
         else:
             self._versions.take_back(day, call.source, is_chosen=call.is_chosen)
+            require_known(name, self._index.retractions.standing(name), manifest.retracted)
+            self._index.retractions.take(name, manifest.retracted)
+            self._index.retractions.save()
             day = replace(day, doubtful=day.doubtful or self._doubts.covers_copy(day, manifest.created_s))
             day = _taken_back(day, call.version.joined(self._marks(day)), manifest, term.now_s())
         self._rounds.forget(name)
@@ -256,8 +334,8 @@ class Archiving:
 def _mended(day: Day, copy: Snapshot, now_s: float) -> Day:
     """Return a day with a copy in place of its publication, and without older ones, which share its blobs."""
     assert day.publication
-    measured = copy.measured or day.publication.measured
-    own = replace(day.publication, manifest=copy.manifest, measured=measured, version=copy.version)
+    columns = Columns.of(copy).spent(day.published) or Columns.of(day.publication)
+    own = columns.given_to(replace(day.publication, manifest=copy.manifest, version=copy.version))
     return replace(
         day,
         snapshots=(replace(own, committed_s=now_s, weak=False),),

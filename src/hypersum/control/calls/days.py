@@ -7,13 +7,14 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from hypersum.control.calls.readers import Readers, Steps, each, page
-from hypersum.control.rounds.measurer import Measurer
 from hypersum.control.rounds.scheduler import Rounds
+from hypersum.control.rounds.tabler import Tabler
 from hypersum.control.state.incomplete_days import Doubts
 from hypersum.control.state.term import Term
 from hypersum.control.upkeep.early_expiry import RoomMaker
 from hypersum.errors import HypersumError, NotFound, Stale
 from hypersum.periods import DAY_S, day_of, start_s
+from hypersum.plan.columns import Columns
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import DayInfo
@@ -55,12 +56,12 @@ class Days:
         term: Term,
         index: DayIndex,
         rounds: Rounds,
-        measurer: Measurer,
+        tabler: Tabler,
         doubts: Doubts,
         room: RoomMaker,
         readers: Readers,
     ) -> None:
-        self._doubts, self._measurer, self._room, self._readers = doubts, measurer, room, readers
+        self._doubts, self._tabler, self._room, self._readers = doubts, tabler, room, readers
         self._term, self._state, self._index, self._rounds = term, term.state, index, rounds
 
     def present(self) -> list[Day]:
@@ -94,7 +95,7 @@ class Days:
 
     def needs_attention(self, day: Day) -> bool:
         """Whether its status says more than that all of it is published."""
-        is_failing = day.day in self._rounds.failing or bool(self._measurer.obstacle(day.day))
+        is_failing = day.day in self._rounds.failing or bool(self._tabler.obstacle(day.day))
         return day.day in self._index.open_days or is_failing or self._doubts.covers(day)
 
     def sign_off(self, call: api.SignOff) -> None:
@@ -146,14 +147,22 @@ class Days:
         return (yield from each(sorted(self._index.days), lambda name: self._index.day(name).info()))
 
     async def find_manifest(self, call: api.FindManifest) -> api.Found:
-        whole = call.measured_from and await self._measurer.first_whole(call.day, call.measured_from)
+        whole = call.measured_from and await self._tabler.first_whole(call.day, call.measured_from)
         day = self._index.day(call.day)
         found = whole or day.find(version=call.version, so_far=call.so_far)
         silences = {tap: s for tap, s in allowed_silences(day, self._state.taps).items() if s}
         writers = {tap: n for tap, n in sorted((day.writers | self._state.writers).items()) if n > 1}
         ref, digest, doubtful = found.manifest.ref, found.manifest.digest, self._doubts.covers(day)
         return api.Found(
-            ref, digest, doubtful, found.withdrawn, day.expired, silences, found.measured, writers=writers
+            ref,
+            digest,
+            doubtful,
+            found.withdrawn,
+            day.expired,
+            silences,
+            found.measured,
+            writers=writers,
+            table=found.table,
         )
 
     async def list_receipts(self, call: api.ListReceipts) -> list[Listed]:
@@ -212,7 +221,8 @@ class Days:
             life=day.deleted,
             rebuilt=day.rebuilt,
             called_off=day.called_off,
-            measured=day.newest.measured.cutoff if day.newest and day.newest.measured else 0,
-            measuring_waits_for=self._measurer.obstacle(day.day),
+            measured=Columns.of(day.newest).cutoff if day.newest else 0,
+            measuring_waits_for=self._tabler.obstacle(day.day),
+            retracting=day.retracting,
             sign_off_mark=f"{len(day.signed_off)}/{withdrawal}",
         )

@@ -12,12 +12,12 @@ from time import monotonic
 from msgspec.structs import replace
 
 from hypersum.control.audit.findings import Loss, Redundancy
-from hypersum.control.rounds.measurer import Measurer
 from hypersum.control.rounds.scheduler import Rounds
+from hypersum.control.rounds.tabler import Tabler
 from hypersum.control.state.machine import State
 from hypersum.errors import Busy, HypersumError, NotFound
 from hypersum.plan.day import Day
-from hypersum.plan.manifest import Measured
+from hypersum.plan.manifest import Table
 from hypersum.plan.old_holes import resting_on
 from hypersum.plan.receipt import Receipt
 from hypersum.protocol import api
@@ -35,14 +35,14 @@ def _is_unfinished(day: Day) -> bool:
 
 
 def _without_bytes(day: Day) -> Day:
-    return day.with_measured(day, Measured(lacks="they were given up after a loss"))
+    return day.with_only(Table(lacks="its table was given up after a loss"))
 
 
 class Losses:
     def __init__(
-        self, state: State, index: DayIndex, rounds: Rounds, measurer: Measurer, redundancy: Redundancy
+        self, state: State, index: DayIndex, rounds: Rounds, tabler: Tabler, redundancy: Redundancy
     ) -> None:
-        self._measurer = measurer
+        self._tabler = tabler
         self._state, self._index, self._rounds, self._redundancy = state, index, rounds, redundancy
 
     def _now_s(self) -> float:
@@ -68,17 +68,24 @@ class Losses:
     async def salvage(self, call: api.Salvage) -> api.Salvaged:
         """Make a snapshot, which is no publication, of all but the captures that can't be counted."""
         name = self._day(call.day).day
-        if (loss := self._require_loss(name)).receipts:
+        # A round leaves out only what it can't read, so this needs no audit of the newest receipts.
+        found = None if self._redundancy.loss(name) else self._redundancy.lost_so_far(name)
+        if (loss := found or self._require_loss(name)).receipts:
             raise HypersumError(f"the receipts of {name} are lost, so nothing can be added to it")
         receipts, day = (ledger := await self._index.ledger(name)).receipts, self._day(name)
         if loss.captures and day.rebuild > day.last_version:
             self._rounds.forget(name)
             self._index.put(day := replace(day, rebuild=0))
+        wanted = day.receipts if call.receipts is None else call.receipts
         if day.publication:  # Every later snapshot would be a publication, so it stays as it is.
             if loss.snapshot and (loss.captures or not day.keeps_all):
                 raise HypersumError(f"the matrix of {name} is lost, with captures that it needs")
             left_out = [r for r in receipts[day.published :] if loss.has(r) and r.hours]
-        elif day.newest and day.included == day.receipts and not loss.snapshot:
+        elif (
+            day.newest
+            and day.included >= min(wanted, day.receipts)
+            and not (loss.snapshot or any(map(loss.has, receipts[day.included :])))
+        ):
             left_out = [receipts[number - 1] for number in day.newest.left_out]
         else:
             self._rounds.salvage(name, frozenset(r.segment.key for r in receipts if loss.has(r)))
@@ -130,8 +137,8 @@ class Losses:
         is_unmeasured = lacks_size and not self._redundancy.is_audited(day)
         if not call.dry_run:
             self._rounds.forget(day.day)
-            if call.captures_only:  # No pass looks at a day without captures, so it must owe none.
-                day = _without_bytes(day) if day.owes_measures else day
+            if call.captures_only:  # A day without captures gets no table, so it must owe none.
+                day = _without_bytes(day) if day.owes_table else day
                 self._index.put(replace(day, expired=day.receipts))
             else:
                 self._index.delete(day.day, self._now_s())
@@ -144,7 +151,7 @@ class Losses:
         """Whether its bytes and services can't be had whole. Raises if a silent node may yet bring them."""
         if self._redundancy.has_lost_only_bytes(day) and day.newest and day.newest.roots[1:]:
             self._require_loss(day.day)
-        elif not self._measurer.is_hopeless(day.day):
+        elif not self._tabler.is_hopeless(day.day):
             return False
         if silent := sorted(
             node for node in self._state.down if self._state.members[node].state != "draining"
@@ -195,7 +202,7 @@ class Losses:
 
     def _silent_holders(self, receipt: Receipt) -> list[str]:
         """Return the nodes with its leaves that are down, and not yet given up on."""
-        holders = (h for piece in receipt.segment.pieces for leaf in piece.leaves for h in leaf.ref.holders)
+        holders = (holder for leaf in receipt.segment.link_leaves for holder in leaf.ref.holders)
         members = filter(None, map(self._state.layout.member, holders))
         return [member.id for member in members if member.id in self._state.down and member.state == "in"]
 
@@ -221,9 +228,9 @@ class Losses:
                 f"a part of the matrix of {day.day} is lost, and only its captures can make it again: "
                 "see `hypersum health`"
             )
-        if day.owes_measures and not self._loses_bytes(day):
-            self._measurer.want(day.day)
-            raise Busy(f"the bytes and services of {day.day} are still being counted: see `hypersum health`")
+        if day.owes_table and not self._loses_bytes(day):
+            self._tabler.want(day.day)
+            raise Busy(f"the table of {day.day} is still being added up: see `hypersum health`")
         if self._redundancy.is_redundant(day):
             await self._rounds.require_copies(day, all_copies=True)
         # The audits' findings, and the day itself, may have changed meanwhile.

@@ -15,14 +15,17 @@ from time import monotonic
 
 from hypersum.control.state import events
 from hypersum.control.state.liveness import DOWN_MISSES, DOWN_S
+from hypersum.control.state.pace import COMMITS_A_GAP
 from hypersum.control.state.term import Term
 from hypersum.errors import Unavailable
 from hypersum.node.follower import SURE_S, running_s
 from hypersum.node.joining import FORGET_S, displaced_by
 from hypersum.node.relay import RELAY_TRIES, is_mostly_silent
+from hypersum.node.seat import may_have_been, sharing_text, unmounted_text
 from hypersum.node.team_heartbeats import ECHO_S
 from hypersum.node.transport import first_answer
 from hypersum.plan.bands import TEAM
+from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Heartbeat, HeartbeatTeam, Join, Refusal, TeamEchoes
 from hypersum.protocol.placement import Layout
 from hypersum.protocol.view import Grant
@@ -33,7 +36,9 @@ from hypersum.work.site import shielded
 log = logging.getLogger(__name__)
 
 HEARTBEAT_S = 0.5
-ECHOES_A_SECOND = 8000  # A sixth of a core. A cluster that would send more has its heartbeats less often.
+# A cluster that would send more echoes has its heartbeats less often, down to one a second. Only one that
+# would still send MOST_ECHOES_A_SECOND, which take a sixth of a core, has even fewer.
+ECHOES_A_SECOND, SLOW_HEARTBEAT_S, MOST_ECHOES_A_SECOND = 1000, 1.0, 8000
 REPORTS_A_BEAT = 200  # Of those that haven't changed, so many are passed on in turn, for their meters.
 RELAY_S = ECHO_S + 0.3
 TEAM_PATIENCE_S = 4.0
@@ -42,9 +47,14 @@ KNOCK_S = 10.0  # For so long after its join, a node that has been given up on g
 SECOND_RELAY_EVERY = 10  # Beats, for a team that has long been mostly silent.
 # In a backlog the coordinator takes only so many batches of each kind of call, and makes so many commits.
 BATCHES_A_SECOND, COMMITS_A_SECOND = 60, 5
-MAX_PAUSE_S = 0.5  # A sender soon asks another node too.
+COLLECTORS = 8  # With more relays than this, their batches are joined while there are many calls.
 BACKLOG_STRETCH = 3  # Of the waits for busy nodes. To try others instead would only make all busier.
 LONGER_THAN_A_CLOSE_S = 10.0  # Nodes that have been saturated for so long are in a backlog, however few.
+
+
+def interval_s(nodes: int) -> float:
+    """Return the time from one heartbeat to the next, in a cluster of so many."""
+    return max(HEARTBEAT_S, min(SLOW_HEARTBEAT_S, nodes / ECHOES_A_SECOND), nodes / MOST_ECHOES_A_SECOND)
 
 
 class Teams:
@@ -128,7 +138,7 @@ class Heartbeats:
             async with self._ended:
                 self.beats += 1
                 self._ended.notify_all()
-            every_s = max(HEARTBEAT_S, len(self._state.members) / ECHOES_A_SECOND)
+            every_s = interval_s(len(self._state.members))
             await wait_at_most(self._hurry, max(0.05, started_s + every_s - monotonic()))
 
     async def _beat(self) -> None:
@@ -144,7 +154,8 @@ class Heartbeats:
         self._term.leases.save()
         reports = (state.reports.get(member.id) for member in layout.ring)
         self._term.saturation.note([report.waiting for report in reports if report], monotonic())
-        self._term.commits.pause_s = backlog / COMMITS_A_SECOND
+        gap_s = self._term.pace.gap_s(monotonic())
+        self._term.commits.pause_s = max(backlog / COMMITS_A_SECOND, gap_s / COMMITS_A_GAP)
         await self._term.commits.flush()
         self._term.follower.offer_view(view)
         liveness = view.pack(state.down, state.quiet - state.down, state.full, state.slow)
@@ -158,14 +169,17 @@ class Heartbeats:
             state.closing,
             self._journal.written,
             state.bands,
-            backlog * min(MAX_PAUSE_S, len(layout.members) / TEAM / BATCHES_A_SECOND),
-            backlog or state.adding_much,
-            state.rebuilding,
+            pause_s=backlog * min(COLLECTORS, len(layout.members) / TEAM) / BATCHES_A_SECOND,
+            gap_s=gap_s,
+            collectors=self._collectors(layout) if backlog or gap_s else (),
+            strained=backlog or state.adding_much,
+            rebuilding=state.rebuilding,
             trusted=trusted,
             stands_back=state.stands_back,
-            hurries_pass=state.hurries_pass,
+            table_waits=self._term.table_waits(),
             repair_share=self._term.repair_share,
             owed_share=self._term.owed_share,
+            hold=self._term.hold(),
             owes_audit=self._term.owes_audit,
             follows_s=self._sent_s[me.id],
         )
@@ -186,6 +200,16 @@ class Heartbeats:
         if state.halted != halted and not state.is_trusted:
             await self._term.commits.flush()  # A deposed coordinator sees nodes ahead too, and ends here.
             log.error(state.halted)
+
+    def _collectors(self, layout: Layout) -> tuple[str, ...]:
+        """Return a sound node from each of so many stretches of the ring, unless there are few relays."""
+        if (step := len(ring := layout.ring) // COLLECTORS) <= TEAM:
+            return ()
+        stretches = (ring[at * step : (at + 1) * step] for at in range(COLLECTORS))
+        last = (
+            next((m for m in some[::-1] if not self._state.is_asked_last(m.id)), None) for some in stretches
+        )
+        return tuple(member.endpoint for member in last if member)
 
     def _is_busy(self, beat: Heartbeat) -> bool:
         return beat.strained or self._term.saturation.has_lasted(LONGER_THAN_A_CLOSE_S, monotonic())
@@ -293,6 +317,7 @@ class Heartbeats:
         """Admit a node, unless a running one has its id. One whose address or disk it has is retired.
 
         An empty folder takes no known disk's place, since that disk may only be unmounted.
+        Nor does a folder count as a disk while another of its service has the same file system.
         """
         state, member = self._state, call.member
         before = state.members.get(member.id)
@@ -300,10 +325,16 @@ class Heartbeats:
             reason = f"the node at {before.address} has the id {member.id}: stop it, or give another --id"
             return Refusal(reason, rival=before)
         others = state.forerunners(member) if not before or before.endpoint != member.endpoint else ()
+        if unmounted := await self._lacks_mount(member, [*filter(None, (before, *others))]):
+            self._empty_s[unmounted] = monotonic()
+            return Refusal(unmounted_text(member, unmounted), unmounted=True)
         if call.empty and (displaced := displaced_by(member, filter(None, (before, *others)))):
             self._empty_s[displaced] = monotonic()
             return Refusal(f"an empty folder can't replace the disk of node {displaced}", displaced=displaced)
         replaced = [old.id for old in others if not await self._answers(old.id)]
+        if sharing := sharing_text(member, (m for m in state.members.values() if m.id not in state.down)):
+            self._empty_s[member.id] = monotonic()
+            return Refusal(sharing, unmounted=True)
         # A join that was held up on its way may be older than the drain.
         now = state.members.get(member.id)
         if call.restarted and now and now.state == "draining" and call.drain != now.changed:
@@ -313,6 +344,17 @@ class Heartbeats:
         for node in replaced:
             self._empty_s.pop(node, None)
         return None
+
+    async def _lacks_mount(self, member: Member, known: Sequence[Member]) -> str:
+        """Return the node whose mount it lacks, if any. One that isn't `known` may be any silent node."""
+        state = self._state
+        if known:
+            return next((old.id for old in may_have_been(member, known)), "")
+        if (alike := may_have_been(member, state.members.values())) and not any(
+            old.id in state.down for old in alike
+        ):
+            await asyncio.gather(*(self._answers(old.id) for old in alike))
+        return next((m.id for m in may_have_been(member, state.members.values()) if m.id in state.down), "")
 
     def empty_disks(self) -> tuple[str, ...]:
         """Return the nodes in whose place an empty folder has lately asked to join, and no disk answers."""

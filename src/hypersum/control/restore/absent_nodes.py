@@ -7,7 +7,7 @@ from hypersum.control.restore.histories import History
 from hypersum.control.state.catalog_proof import is_tolerated, names_text, newest
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Echo
-from hypersum.protocol.placement import SPARE_CONTROL_FROM
+from hypersum.protocol.placement import SPARE_CONTROL_FROM, without_catalogs
 
 
 @dataclass(frozen=True)
@@ -75,6 +75,7 @@ def absence(
         return last is not None and member.id in last.down and same_disk
 
     holders = [member for member in members if not member.control or len(members) < SPARE_CONTROL_FROM]
+    holders = without_catalogs(holders)
     may_run = sum(m.control and not is_sound(m) and not has_lagged(m) for m in members) >= quorum
     bad = [member for member in holders if not is_sound(member)]
     tolerated = is_tolerated([member for member in bad if not has_lagged(member)], holders, may_run=may_run)

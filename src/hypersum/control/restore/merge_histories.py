@@ -17,12 +17,13 @@ from hypersum.control.state.incomplete_days import DOUBT, ENDED, UNHEARD, Doubt
 from hypersum.control.state.tables import GROUPS, TAPS, TAPS_SET, TOKENS, under
 from hypersum.control.state.unexplained_blobs import unexplained_entries
 from hypersum.plan import records
+from hypersum.plan.columns import Columns
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.deleted_files import lost_with
 from hypersum.plan.receipt import Receipt, Segment
 from hypersum.protocol.api import Group, Tap
 from hypersum.protocol.witness import Witness
-from hypersum.store import layout
+from hypersum.store import layout, retractions
 from hypersum.store.blob_names import epoch_of, owner_of
 
 OF_DAYS = (layout.DAYS, layout.RECEIPTS, layout.RESENT, layout.SHELVES)
@@ -231,6 +232,12 @@ def merge(found: Sequence[History], commit: int) -> dict[str, bytes]:
     for name, writers in sorted(_writers_set(found, shared), reverse=True):  # And the fewer.
         tap = replace(records.decode(merged[TAPS + name], Tap), writers=writers)
         merged[TAPS + name] = records.encode(tap)
+    told = (tap for history in found for tap in under(history.entries, TAPS, Tap) if tap.mirror is not None)
+    for word in sorted(told, key=lambda tap: tap.set_s):  # Neither is the safer, so the latest word stands.
+        tap = replace(records.decode(merged[TAPS + word.name], Tap), mirror=word.mirror)
+        merged[TAPS + word.name] = records.encode(tap)
+    words = retractions.reconciled([history.entries for history in found])
+    merged |= {key: records.encode(word) for key, word in words.items()}
     days, common = dict[str, list[_Version]](), _by_day(shared)
     for history in found:
         for name, entries in _by_day(history.entries).items():
@@ -326,7 +333,8 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
         expired = max((version.expired_of(day.publication, base) for version in alive), default=0)
         if expired > day.expired:
             day = replace(day, expired=expired, expired_at=commit, archived=max(day.archived, expired))
-            day = _with_measures(day, [v.day.newest for v in alive if v.day.newest])
+        if expired:
+            day = _with_columns(day, [v.day.newest for v in alive if v.day.newest])
     elif any(v.day.publication or (v.day.requested and not v.day.unasked) for v in heard + anew):
         merged[PUBLISHED + day.day] = b""
     recounted = [version.day for version in heard if version.has_recounted(base)]
@@ -364,12 +372,15 @@ def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
     return merged | {key: records.encode(value) for key, value in written.items()}
 
 
-def _with_measures(day: Day, snapshots: Sequence[Snapshot]) -> Day:
-    """The history that let the captures go has first counted their bytes, which can't be done again."""
+def _with_columns(day: Day, snapshots: Sequence[Snapshot]) -> Day:
+    """The history that let the captures go has first added them to its table, which can't be done again.
+
+    If it has thinned that, the blobs of the fuller one may be gone.
+    """
     *earlier, own = day.snapshots
-    found = (one.measured for one in snapshots if one.measured and one.manifest.digest == own.manifest.digest)
-    measured = max(found, key=lambda one: (one.cutoff, one == own.measured), default=own.measured)
-    return replace(day, snapshots=(*earlier, replace(own, measured=measured)))
+    found = (Columns.of(one) for one in (own, *snapshots) if one.manifest.digest == own.manifest.digest)
+    columns = max(found, key=lambda one: (one.cutoff, len(one.table.without) if one.table else 0))
+    return replace(day, snapshots=(*earlier, columns.given_to(own)))
 
 
 def _with_expiries(day: Day, expiries: Sequence[Day], base: _Version) -> Day:

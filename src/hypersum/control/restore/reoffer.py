@@ -27,6 +27,7 @@ from hypersum.store.blob_names import epoch_of
 from hypersum.store.index import DayIndex, read_lists
 from hypersum.work.intake import admit
 from hypersum.work.pieces import Pieces
+from hypersum.work.retracting import owe_after_restore
 
 log = logging.getLogger(__name__)
 
@@ -112,6 +113,7 @@ class Orphans:
                 break
             await asyncio.sleep(RETRY_S)
         self._stuck = {}
+        await owe_after_restore(self._index, self._term.now_s())
         for day in list(self._index.days.values()):
             if (day.publication or day.day in published) and day.published < day.receipts:
                 self._index.put(day.request(self._term.now_s()))
@@ -147,15 +149,15 @@ class Orphans:
             self._runs[_day_of(orphan.record)].note(orphan.segment)
         unread = set(map(_day_of, failures))
         self._untaken.clear()
-        for upload, parts in self._parts.items() if unread else ():
-            for name in unread.intersection(day for part in parts.values() for day in part.other_days):
-                self._untaken[name].add(upload)
+        for part in (part for parts in self._parts.values() if unread for part in parts.values()):
+            for name in unread.intersection(part.other_days):
+                self._untaken[name].add(part.segment.owner)
         for orphan in orphans:
             try:
                 await self._admit(orphan)
             except HypersumError as error:
                 if orphan.other_days or not orphan.has_expired:
-                    self._untaken[_day_of(orphan.record)].add(orphan.segment.upload)
+                    self._untaken[_day_of(orphan.record)].add(orphan.segment.owner)
                 failures.setdefault(orphan.record, f"{orphan.segment.origin}: {error}")
         return failures
 
@@ -208,6 +210,8 @@ class Orphans:
     async def _admit(self, orphan: _Orphan) -> None:
         segment, index = orphan.segment, self._index
         [day] = segment.days
+        if any(file.includes(segment) for file in index.retractions.standing(day)):
+            return
         at = (ledger := await index.ledger(day)).index_of(segment.key)
         # One that the day has already may have healed a loss, so its bytes must not be dropped.
         other_bytes = at is not None and ledger.receipts[at].segment.upload != segment.upload

@@ -33,6 +33,7 @@ from hypersum.control.state.unexplained_blobs import UNEXPLAINED, unexplained_en
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.node.joining import ASKS_A_SECOND
 from hypersum.node.label import empty_remedies
+from hypersum.node.seat import may_have_been, unmounted_text
 from hypersum.plan import records
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api
@@ -143,6 +144,18 @@ def _require_no_empty_folder(state: State) -> None:
         raise HypersumError(f"the folder of node {names_text(empty)} is empty: {empty_remedies()}")
 
 
+def _require_mounts(state: State, found: Sequence[History]) -> None:
+    """The present catalog has admitted any node, since only a lost one knows how each was mounted."""
+    running = [member for member in state.members.values() if member.id not in state.down]
+    for history in (one for one in found if not one.is_present):
+        known = list(under(history.entries, MEMBERS, api.Member))
+        if any(old.seat for old in known):
+            for member in running:
+                for old in may_have_been(member, known):
+                    if old.id == member.id or old.id not in state.members or old.id in state.down:
+                        raise HypersumError(unmounted_text(member, old.id))
+
+
 async def _survey(term: Term, call: api.Restore, read: dict[str, Batch]) -> _Findings:
     """`read` keeps the journal's blobs from one survey to the next."""
     state, listing, folders = term.state, await list_blobs(term, JOURNAL), await list_folders(term)
@@ -164,6 +177,7 @@ async def _survey(term: Term, call: api.Restore, read: dict[str, Batch]) -> _Fin
         foreign = {term_id for rival in rivals for term_id in rival.past.ends}
         ahead = {node: echo for node, echo in ahead.items() if echo.term_id not in foreign}
         entries |= unexplained_entries("the data of another founding of the cluster", below=commit)
+    _require_mounts(state, found)
     # A disk of format 1 has seen no journal, so neither a backup nor a catalog can vouch for what it holds.
     unjournalled = [echo.witness for echo in ahead.values() if not echo.journalled]
     is_old = any(not any(history.past.includes(one) for history in found) for one in unjournalled)

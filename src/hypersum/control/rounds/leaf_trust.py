@@ -12,7 +12,7 @@ LOST_HOLDERS = 4  # With leaves lost on more nodes than this, all are made again
 
 
 def _uploads(receipts: Iterable[Receipt]) -> set[str]:
-    return {receipt.segment.upload for receipt in receipts}
+    return {receipt.segment.owner for receipt in receipts}
 
 
 class LeafTrust:

@@ -1,4 +1,4 @@
-"""Which days get a round or a pass now, and how much each adds. No I/O.
+"""Which days get a round or a step of their table now, and how much each adds. No I/O.
 
 Stray days, which a tap with a wrong clock makes by the thousand, never stand before a real one. Among days of
 one standing the longest wait goes first, so that no small day starves behind large ones.
@@ -12,6 +12,7 @@ from typing import NamedTuple
 from hypersum.periods import DAY_S, start_s
 from hypersum.plan.day import Day
 from hypersum.plan.receipt import Receipt
+from hypersum.protocol.messages import Hold
 
 MAX_ROUNDS, OVERDUE_ROUNDS = 4, 2
 HEAD_START_S = 10.0  # Of a day that somebody waits for. Any real day that has waited so long is overdue.
@@ -19,8 +20,11 @@ RECENT_S = 7 * DAY_S
 STRAY_SPAN = 4  # Days in one file.
 # A backlog is added in steps, each a round of its own, so that a failure or a new coordinator loses only one.
 STEP_TILES = 8  # For each core, a step has as many packets as these have cells: about 4 s of its work.
-STEP_RECEIPTS = 1500  # Or about 20,000 leaves, which bounds the coordinator's planning.
+STEP_RECEIPTS = 1500  # Or about 20,000 leaves, which bounds the coordinator's planning. A batch is one.
 MOST_STEPS = 4  # In one round. Each round writes much of the day again, and waits for its slowest node.
+LARGE_TILES = 2  # For each core. A round that adds as many packets as these have cells is no close's.
+OWED_STEPS = 2  # While a day lacks so many, such a round stops the uploads,
+STOPPED_S = 30.0  # but only for so long from its start, since it may be waiting for a node.
 
 
 class Standing(IntEnum):
@@ -65,7 +69,7 @@ def choose(ready: Iterable[Need], running: Collection[Need], now_s: float) -> li
 
 
 class Turns:
-    """The order of passes, of which only one runs at a time.
+    """The order of the tables' steps, of which only one runs at a time.
 
     Each rank is a queue, in which the longest wait goes first. The queues take turns, and a higher one has a
     head start. So neither one day that is always wanted nor thousands of stray ones can starve another.
@@ -81,12 +85,26 @@ class Turns:
         self._served_s[rank] = now_s
 
 
+def hold_of(lacked_tiles: float, lacks_tiles: float, age_s: float) -> Hold:
+    """Return how uploads give way to a round, by what its day lacked for each core at its start, and now.
+
+    A hold leaves cores idle while the round waits for its slowest node, so it only bounds what is owed.
+    """
+    owes_much = lacked_tiles >= LARGE_TILES and lacks_tiles >= OWED_STEPS * STEP_TILES
+    return Hold.ALL if owes_much and age_s < STOPPED_S else Hold.NONE
+
+
+def steps_in(receipts: float, packets: int, cores: int, tile_cells: int) -> float:
+    """Return how many steps it takes to add so much."""
+    return max(receipts / STEP_RECEIPTS, packets / (STEP_TILES * tile_cells * max(1, cores)))
+
+
 def step_of(waiting: Sequence[Receipt], cores: int, tile_cells: int, wanted: int = 0) -> int:
     """Return how many receipts a round adds: 1 to MOST_STEPS steps, as `wanted`. It leaves no small rest."""
-    packets = 0
+    packets, uploads = 0, 0.0
     for count, receipt in enumerate(waiting, 1):
         packets += receipt.packets
-        steps = max(count / STEP_RECEIPTS, packets / (STEP_TILES * tile_cells * max(1, cores)))
-        if steps >= (MOST_STEPS if count < wanted else 1):
+        uploads += 1 / batch.members if (batch := receipt.segment.batch) else 1
+        if steps_in(uploads, packets, cores, tile_cells) >= (MOST_STEPS if count < wanted else 1):
             return count if 2 * (len(waiting) - count) > count else len(waiting)
     return len(waiting)

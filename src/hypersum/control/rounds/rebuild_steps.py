@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from hypersum.plan import records
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.receipt import Receipt
-from hypersum.store.index import DayIndex
+from hypersum.store.index import DayIndex, read_list
 from hypersum.store.pacing import paced
 from hypersum.work.round import Contents, read_contents
 from hypersum.work.site import Site
@@ -59,7 +59,8 @@ class Drafts:
         """Return it with its receipts, which may add other counts than the ledger's do."""
         contents, receipts = await read_contents(self._site, draft.manifest), list[Receipt]()
         for run in contents.lists:
-            receipts += [one async for one in paced(records.each_listed(await self._site.part(run.part)))]
+            listed = records.each_listed(await read_list(self._site.part, run))
+            receipts += [one async for one in paced(listed)]
         return contents, receipts
 
     def keep(self, name: str, draft: Snapshot) -> None:

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -13,27 +13,30 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from hypersum.control.audit.copy_check import are_in_place, require_whole
+from hypersum.control.audit.copy_check import are_in_place, require_roots, require_whole
+from hypersum.control.rounds.backlog import Backlog
 from hypersum.control.rounds.compactor import Compactor
 from hypersum.control.rounds.leaf_trust import LeafTrust
 from hypersum.control.rounds.priority import Need, step_of
 from hypersum.control.rounds.rebuild_steps import Drafts, Steps
+from hypersum.control.rounds.sifter import sift_day
 from hypersum.control.rounds.stand_ins import StandIns
 from hypersum.control.state import events
 from hypersum.control.state.machine import shape_of
 from hypersum.control.state.term import Term
-from hypersum.errors import Corrupt, DiskFull, NotFound, Unavailable
+from hypersum.errors import Corrupt, DiskFull, InvariantError, NotFound, Unavailable
 from hypersum.node.own_sums import OwnSums
 from hypersum.node.showing import Unreadable
 from hypersum.node.transport import first_answer
 from hypersum.periods import WHOLE_DAY, day_of, start_s
-from hypersum.plan import records
+from hypersum.plan import records, table
 from hypersum.plan.bands import Band, Worker
 from hypersum.plan.compaction import Compaction
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.first_close import FirstClose, slowest
-from hypersum.plan.manifest import Measured, Part
+from hypersum.plan.manifest import Part, Table
 from hypersum.plan.receipt import Receipt
+from hypersum.plan.retraction import as_listed
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.stored import Piece, Ref
@@ -44,6 +47,7 @@ from hypersum.store.waiting import wait_at_most
 from hypersum.work.gathering import Gathered, gather
 from hypersum.work.pages import read_manifest
 from hypersum.work.pieces import Pieces
+from hypersum.work.retracting import ledger_to_add
 from hypersum.work.round import Contents, Round, read_contents
 from hypersum.work.site import all_of
 
@@ -90,10 +94,16 @@ class Running:
     gives_way: bool = False  # Its merges may take far longer than a publication would to add its cells again.
     is_step: bool = False  # It stops short of the day's receipts.
     leaves: int = 0  # How many it adds, once that is known.
+    table: Table | None = None  # Only a sifting makes one.
 
     @property
     def rebuilds(self) -> bool:
         return self.day.rebuild > self.day.last_version
+
+    @property
+    def sifts(self) -> bool:
+        """Whether it retracts from the table, since the captures have gone."""
+        return bool(self.day.retracting and self.day.publication and not self.day.keeps_all)
 
     @property
     def draft(self) -> Snapshot | None:
@@ -115,7 +125,7 @@ class Runner:
         self, term: Term, index: DayIndex, pieces: Pieces, failures: defaultdict[str, Failure]
     ) -> None:
         self._term, self._state, self._index, self._pieces = term, term.state, index, pieces
-        self._failures = failures
+        self._failures, self.backlog = failures, Backlog(term)
         self.compactor, self.drafts = Compactor(term, index), Drafts(term.storage, index)
         self.is_lost: Callable[[str, Receipt], bool] = lambda *_: False  # Of a day, by the audits.
         self.is_matrix_lost: Callable[[str], bool] = lambda _: False  # By audits since a node came or went.
@@ -127,6 +137,15 @@ class Runner:
         own = self._stand_ins.get(call.round_id)
         return await own.find(call.leaves) if own else [None] * len(call.leaves)
 
+    @contextmanager
+    def standing_in(self, round_id: str, stand_ins: StandIns) -> Iterator[None]:
+        """Answer a round's leads with these meanwhile."""
+        self._stand_ins[round_id] = stand_ins
+        try:
+            yield
+        finally:
+            self._stand_ins.pop(round_id).close()
+
     def forget(self, day: str) -> None:
         self._contents.pop(day, None)
 
@@ -135,16 +154,15 @@ class Runner:
         if day.newest:
             await require_whole(self._term, day.day, await self._base(day), copies, day.newest.manifest)
 
-    async def require_measures(self, day: str, measured: Measured, copies: int) -> None:
-        for root in measured.roots:
-            await require_whole(self._term, day, await read_contents(self._term.storage, root), copies, root)
-
-    async def _has_lost_measures(self, day: Day) -> bool:
-        """Whether its bytes or services lack a blob, and can be counted again."""
+    async def _has_lost_table(self, day: Day, receipts: Sequence[Receipt]) -> bool:
+        """Whether its table lacks a blob or no longer fits these receipts, and can be made again."""
         try:
-            if day.keeps_all and day.newest and day.newest.measured:
-                await self.require_measures(day.day, day.newest.measured, 1)
-        except (Unavailable, NotFound, Corrupt):
+            if day.table_afresh and day.newest:
+                await require_roots(self._term, day.day, day.newest.roots[1:])
+                if (own := day.next_table).root:
+                    manifest = await read_manifest(self._term.storage, own.root)
+                    table.check(day.day, manifest, receipts[own.after : own.cutoff])
+        except (Unavailable, NotFound, Corrupt, InvariantError):
             return True
         return False
 
@@ -174,7 +192,8 @@ class Runner:
 
         async def show(day: Day) -> float:
             may_publish = running.awaited or running.is_early or day.publication
-            if may_publish and day.newest and not running.rebuilds and day.day not in self._failures:
+            is_afresh = running.rebuilds or day.retracting
+            if may_publish and day.newest and not is_afresh and day.day not in self._failures:
                 await running.is_led.wait()
                 with suppress(Unavailable, NotFound, Corrupt, TimeoutError):
                     async with asyncio.timeout(SHOWN_S):
@@ -195,7 +214,7 @@ class Runner:
         if failure.damaged and not (failure.afresh or running.day.is_behind or running.day.awaited):
             with self._or_afresh(name, afresh=False):
                 return await self.require_copies(running.day)
-        afresh, layout = failure.afresh or running.rebuilds, state.layout
+        afresh, layout = failure.afresh or running.rebuilds or running.day.retracting, state.layout
         with self._showing(running) as showing:
             round_, new, contents = await self._add(running, new_id)
             shown_s = await showing
@@ -231,6 +250,7 @@ class Runner:
             unsigned_taps=[tap for tap in unsigned if tap in expected],
             signed_off=sorted(taps.difference(unsigned)),
             silent_taps=[tap for tap in self._senders_before(name) if tap not in contents.taps],
+            retracted=as_listed(index.retractions.of(name), day, ledger, contents.cutoff),
             now_s=self._term.now_s(),
         )
         both: list[Awaitable[Any]] = [writing, show()]
@@ -244,8 +264,11 @@ class Runner:
                 await require_whole(self._term, name, written, state.layout.copies, apart=True)
             except Unreadable:
                 weak = True
-        pointer = replace(pointer, weak=weak)
-        measures_afresh = afresh and await self._has_lost_measures(day)
+        pointer = replace(pointer, weak=weak, table=running.table)
+        is_remade = afresh and not (running.rebuilds or running.day.retracting or contents.left_out)
+        has_lost_table = is_remade and await self._has_lost_table(
+            day, [*ledger.receipts[: contents.cutoff - len(round_.listed)], *round_.listed]
+        )
         joined = (one.receipt.segment.stored for one in running.compactions)
         stripes = [stripe for stored in joined if stored for stripe in stored.stripes]
         if stripes and not await are_in_place(self._term, stripes):  # No audit has covered them yet.
@@ -278,8 +301,8 @@ class Runner:
                 self._term.now_s(), round_.note("ended"), not day.unasked, lacking, round_.timeline, slow
             )
             index.put(replace(index.day(name), first_close=close))
-        if measures_afresh:
-            index.put((day := index.day(name)).with_measured(day, Measured()))
+        if has_lost_table and (start := index.day(name).table_afresh):
+            index.put(index.day(name).with_only(start))
         self._steps.on_end(name, len(new.receipts))
         self._contents.pop(name, None)
         self._contents[name] = pointer.manifest, written
@@ -290,7 +313,7 @@ class Runner:
         tasks = [sum(level.tasks for level in band.levels) for band in round_.bands]
         fields = {"day": name, "version": pointer.version, "cutoff": pointer.cutoff, "bands": len(tasks)}
         fields |= {"tasks": sum(tasks), "attempts": sum(band.attempts for band in round_.bands)}
-        fields |= {"step": running.is_step}
+        fields |= {"step": running.is_step} | round_.trace
         log.info(
             "snapshot",
             extra={"fields": fields | {"leaves": len(new.leaves), "seconds": round_.note("ended")}},
@@ -298,18 +321,23 @@ class Runner:
 
     def _senders_before(self, day: str) -> list[str]:
         """Return the unlisted taps of the day before, but for those that an operator has retired."""
-        retired = {tap.name for tap in self._state.taps.values() if tap.set_s and not tap.listed}
-        before = self._index.day(day_of(start_s(day) // 3600 - 1))
-        return [tap for tap in before.unlisted_senders if tap not in retired]
+        senders, known = self._index.day(day_of(start_s(day) // 3600 - 1)).unlisted_senders, self._state.taps
+        return [name for name in senders if not ((tap := known.get(name)) and tap.set_s and not tap.listed)]
 
     async def _add(self, running: Running, new_id: Callable[[], str]) -> tuple[Round, Gathered, Contents]:
         """Add the day's new receipts to its newest snapshot."""
         state, day, failure = self._state, running.day, self._failures.get(running.day.day) or Failure()
+        if running.sifts:
+            round_, sifted = await sift_day(self._term, self._index, day, new_id, self.workers(), self.lead)
+            running.table = sifted.table
+            if sifted.links.cutoff < day.receipts:  # A sign-off may be for those later files too.
+                running.day = replace(day, signed_off=())
+            return round_, sifted.gathered, sifted.links
         started_s = asyncio.get_running_loop().time()
         started_s -= max(0, self._term.now_s() - day.requested_s) if running.awaited else 0
-        ledger, rebuild = await self._index.ledger(day.day), running.rebuilds
+        ledger, rebuild = await ledger_to_add(self._index, self._term.storage, day), running.rebuilds
         # Trying each way in turn covers both a tile that is gone and nodes that come back.
-        afresh, failure.afresh = rebuild or failure.afresh, False
+        afresh, failure.afresh = rebuild or failure.afresh or day.retracting, False
         with self._or_afresh(day.day, afresh=afresh):
             base = await (self._footing(day) if afresh else self._base(day))
         owed = {number - 1 for number in base.left_out}
@@ -369,29 +397,30 @@ class Runner:
             failure.missing -= {r.segment.key for r in new.receipts} if failure.missing else set()
             round_.note("counted")
             running.leaves = len(new.leaves)
-            stand_ins = StandIns(self._pieces, sums, new, round_)
+            stand_ins = StandIns(self._pieces, sums, new.sources, round_, batches=new.batches)
             if len(fewer := await sums.fewer(new.leaves, round_.id)) < len(new.leaves):
                 new = Gathered(new.receipts, fewer, new.left_out)
                 round_.note("summed")
             earlier = drafted or ledger.receipts
-            merge = _may_merge(running, new, shape.tile_cells)
+            is_background = _may_merge(running, new, shape.tile_cells)
+            merge, lead = self.merging(is_background, base.cutoff, len(new.receipts))
             is_small = sum(leaf.cells for leaf in new.leaves) < cores * shape.least_task_weight
             running.gives_way = merge and is_small and bool(base.periods)
             if not (running.awaited or day.awaited or running.salvage or base.left_out):
                 running.compactions = self.compactor.ready(day.day, ledger, base.cutoff)
-            self._stand_ins[round_.id] = stand_ins
             stand_ins.start([leaf.ref for leaf in new.leaves if beside and is_absent(leaf.ref)])
             try:
-                contents = await round_.add(
-                    base,
-                    earlier,
-                    new,
-                    self.workers(),
-                    self._lead,
-                    merge=merge,
-                    compactions=running.compactions,
-                    relists=afresh and bool(day.credits),
-                )
+                with self.standing_in(round_.id, stand_ins):
+                    contents = await round_.add(
+                        base,
+                        earlier,
+                        new,
+                        self.workers(),
+                        lead,
+                        merge=merge,
+                        compactions=running.compactions,
+                        relists=afresh and bool(day.credits),
+                    )
                 if drafted:  # The ledger has yet to hear what the earlier steps counted.
                     round_.listed = [*drafted[: contents.cutoff - len(round_.listed)], *round_.listed]
                 return round_, new, contents
@@ -410,8 +439,6 @@ class Runner:
                 if (tries := tries + 1) == TRIES_AT_ONCE or isinstance(error, DiskFull):
                     raise
                 log.warning("a round of %s goes on after a failure: %s", day.day, error)
-            finally:
-                self._stand_ins.pop(round_.id).close()
 
     def workers(self) -> list[Worker]:
         state = self._state
@@ -436,7 +463,16 @@ class Runner:
                 return await self._base(earlier)
         return Contents()
 
-    async def _lead(self, band: Band) -> BandResult:
+    def merging(
+        self, is_background: bool, had: int, new: int
+    ) -> tuple[bool, Callable[[Band], Awaitable[BandResult]]]:
+        """Return whether a round or a table's step merges, and what leads its bands. See `Backlog`."""
+        if is_background and not self.backlog.allows_merging(had, new):
+            return False, lambda band: self.lead(replace(band, in_backlog=True))
+        return is_background, self.lead
+
+    async def lead(self, band: Band) -> BandResult:
+        """Have a node of the band's team drive it."""
         state = self._state
         # One band to a turn of the loop: encoding a full day's all at once would hold up the commits
         # for so long that another coordinator would take over.

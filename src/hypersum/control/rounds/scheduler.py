@@ -11,7 +11,7 @@ from time import monotonic
 from msgspec.structs import replace
 
 from hypersum.capture.census import TRUSTING_RULE
-from hypersum.control.rounds.priority import STEP_TILES, Need, choose, spans, standing
+from hypersum.control.rounds.priority import LARGE_TILES, STEP_TILES, Need, choose, hold_of, spans, standing
 from hypersum.control.rounds.runner import Failure, Runner, Running
 from hypersum.control.rounds.standing_back import StandingBack
 from hypersum.control.state.term import Term
@@ -21,6 +21,7 @@ from hypersum.plan.bands import MANY_LEAVES
 from hypersum.plan.day import Day
 from hypersum.plan.receipt import Receipt
 from hypersum.plan.schedule import InputLost
+from hypersum.protocol.messages import Hold
 from hypersum.store.index import DayIndex
 from hypersum.store.waiting import wait_at_most
 from hypersum.work.gathering import CapturesMissing
@@ -36,7 +37,7 @@ KEEP_AFTER_S = 2.0
 # than a close to add, it waits for such a gap between them, but for no longer than twice that.
 SIGNING_S = 3.0
 CLOSING_S = 60.0  # No tile is merged for this long after a sign-off.
-# While the nodes are saturated, background rounds rest until a step is waiting, for up to so long. A few
+# While the nodes are saturated, background rounds rest until half a step is waiting, for up to so long. A few
 # large rounds cost less than many small ones (journal/backlog.md).
 MAX_REST_S = 120.0
 RETRY_S = 1.0
@@ -61,8 +62,7 @@ class Rounds:
         self._failures = defaultdict[str, Failure](Failure)
         self.runner = Runner(term, index, pieces, self._failures)
         self.compactor = self.runner.compactor
-        self.is_measuring = False  # A pass is under way, whose leaves take room as a round's partials do.
-        self.pass_wanted_until_s = -inf
+        self.is_adding_table = False  # A step of one is under way, whose partials take room as a round's do.
         self._running: dict[str, Running] = {}
         self.ended: set[str] = set()  # Days whose folders may have gained garbage, for the janitor to take.
         self._asked: set[str] = set()
@@ -72,6 +72,7 @@ class Rounds:
         self._due_s: dict[str, float] = {}  # When each day's next background round may start.
         self._signed_s: dict[str, float] = {}  # Of each day's latest sign-off, while that counts.
         self._standing_back = StandingBack()
+        term.hold = self._hold
 
     @property
     def closing(self) -> bool:
@@ -79,18 +80,50 @@ class Rounds:
         return any(one.is_early or ((one.awaited or one.is_step) and one.need.asked) for one in hopeful)
 
     @property
+    def is_sifting(self) -> bool:
+        return any(one.sifts for one in self._running.values())
+
+    @property
     def has_many_leaves(self) -> bool:
         return any(one.leaves > MANY_LEAVES for one in self._running.values())
 
+    @property
+    def sign_s(self) -> float:
+        """When a close last seemed to be under way."""
+        file_s = monotonic() if self._term.leases.has_large_file else self._term.leases.large_ended_s
+        return max(file_s, self.signed_s)
+
+    @property
+    def signed_s(self) -> float:
+        """The same, by only sign-offs and publications."""
+        return max((self._answered_s, *self._signed_s.values()))
+
     def stands_back(self) -> bool:
         """Return whether work that can wait should do so now."""
-        file_s = monotonic() if self._term.leases.has_large_file else self._term.leases.large_ended_s
-        sign_s = max(file_s, self._answered_s, *self._signed_s.values())
-        return self._standing_back.holds(sign_s, is_awaited=self.closing)
+        return self._standing_back.holds(self.sign_s, is_awaited=self.closing)
+
+    def _hold(self) -> Hold:
+        """A round that has failed before holds nothing, since it may never end."""
+        holds = (
+            hold_of(
+                self._tiles(one.need.packets),
+                self._tiles(_behind(self._index.day(name))),
+                monotonic() - one.started_s,
+            )
+            for name, one in self._running.items()
+            if not self.failure(name).tries
+        )
+        return max(holds, default=Hold.NONE)
+
+    def _tiles(self, packets: int) -> float:
+        """Return how many tiles for each core have as many cells as these are packets."""
+        return (
+            packets / self._state.settings.tile_cells / max(1, sum(m.cores for m in self._state.layout.ring))
+        )
 
     @property
     def is_idle(self) -> bool:
-        return not (self._running or self.is_measuring)
+        return not (self._running or self.is_adding_table)
 
     def is_running(self, day: str) -> bool:
         return day in self._running
@@ -159,6 +192,7 @@ class Rounds:
         async with asyncio.TaskGroup() as group:
             while True:
                 self.wake.clear()
+                self.runner.backlog.watch()
                 names = () if self._state.halted else dict.fromkeys((*self._index.open_days, *self._failures))
                 self._asked.intersection_update(self._index.open_days)
                 days = list(map(self._index.day, names))
@@ -247,10 +281,9 @@ class Rounds:
                 return True
             if now_s < self._due_s.setdefault(name, now_s + GATHER_S) or rests:
                 return False
-            if now_s < min(self._signed_s.get(name, -inf), self._due_s[name] + SIGNING_S) + SIGNING_S:
-                cores = sum(member.cores for member in state.layout.ring)
-                if behind < 2 * state.settings.tile_cells * cores:
-                    return False
+            signed_s = min(self._signed_s.get(name, -inf), self._due_s[name] + SIGNING_S)
+            if now_s < signed_s + SIGNING_S and self._tiles(behind) < LARGE_TILES:
+                return False
             if not failure.damaged and now_s < self._due_s[name] + self._version_pace_s(day):
                 return False
             if not failure.damaged and now_s < self._due_s[name] + MAX_REST_S and self._rests(behind):
@@ -274,11 +307,10 @@ class Rounds:
 
     def _rests(self, behind: int) -> bool:
         """Whether a day that lacks so many packets is in a backlog that needs every core."""
-        tiles = (
-            behind / self._state.settings.tile_cells / max(1, sum(m.cores for m in self._state.layout.ring))
+        # A day of live taps lacks less. With more waiting, a close would pay for the rest.
+        return 1 / 2 <= self._tiles(behind) < STEP_TILES / 2 and self._term.saturation.has_lasted(
+            0, monotonic()
         )
-        # A day of live taps lacks less. With more than a step waiting, a close would pay for the rest.
-        return 1 / 2 <= tiles < STEP_TILES and self._term.saturation.has_lasted(0, monotonic())
 
     async def _attempt(self, name: str) -> None:
         running, absent = self._running[name], frozenset(self._state.down)

@@ -8,9 +8,14 @@ import logging
 from collections.abc import Sequence
 from functools import cached_property
 
+from msgspec.structs import replace
+
+from hypersum.capture.census import Kind
 from hypersum.node.own_sums import OwnSums
-from hypersum.plan.stored import LeafEntry, Piece, Ref
-from hypersum.work.gathering import Gathered, checked
+from hypersum.plan.batches import WholeBatch
+from hypersum.plan.receipt import Recount
+from hypersum.plan.stored import Piece, Ref
+from hypersum.work.gathering import checked
 from hypersum.work.pieces import Pieces, Uncounted
 from hypersum.work.round import Round
 from hypersum.work.site import shielded
@@ -20,20 +25,36 @@ Made = dict[Ref, Ref]
 PAUSES_S = 0, 0.3, 0.7  # Before each try. Until a heartbeat has missed them, dead nodes are asked too.
 
 
-def _outline(piece: Piece) -> object:
+def _outline(piece: Piece, kind: Kind) -> object:
     """A piece's leaves can be exchanged one by one only if both counts divided its packets alike."""
-    return piece.census.hours, [(leaf.epoch_hour, leaf.cells) for leaf in piece.leaves]
+    return piece.census.hours, [(leaf.epoch_hour, leaf.cells) for leaf in piece.leaves_of(kind)]
 
 
 class StandIns:
-    def __init__(self, pieces: Pieces, sums: OwnSums, new: Gathered, round_: Round) -> None:
-        self._pieces, self._sums, self._sources, self._round = pieces, sums, new.sources, round_
+    """Those of one round, whose leaves are of one kind and come from these `sources` and `batches`."""
+
+    def __init__(
+        self,
+        pieces: Pieces,
+        sums: OwnSums,
+        sources: Sequence[tuple[Recount, Piece]],
+        round_: Round,
+        kind: Kind = Kind.PACKETS,
+        batches: Sequence[WholeBatch] = (),
+    ) -> None:
+        self._pieces, self._sums, self._sources, self._round = pieces, sums, sources, round_
+        self._kind, self._batches = kind, batches
         self._making: dict[Ref, asyncio.Future[Made]] = {}
         self._originals: Made = {}  # Of the stand-ins, which may be lost in their turn.
 
     @cached_property
     def _source_of(self) -> dict[Ref, int]:
-        return {leaf.ref: at for at, (_, piece) in enumerate(self._sources) for leaf in piece.leaves}
+        each = (piece.leaves_of(self._kind) for _, piece in self._sources)
+        return {leaf.ref: at for at, leaves in enumerate(each) for leaf in leaves}
+
+    @cached_property
+    def _batch_of(self) -> dict[Ref, WholeBatch]:
+        return {leaf.ref: batch for batch in self._batches for leaf in batch.leaves}
 
     def start(self, leaves: Sequence[Ref]) -> None:
         if new := [leaf for leaf in leaves if leaf not in self._making]:
@@ -51,38 +72,57 @@ class StandIns:
     async def _make(self, leaves: Sequence[Ref]) -> Made:
         originals = {leaf: self._originals.get(leaf, leaf) for leaf in leaves}
         sums = [self._add_again(one) for one in originals.values() if one in self._sums.groups]
+        sums += (self._sum_again(one) for one in originals.values() if one in self._batch_of)
         parts = await asyncio.gather(self._count_again(list(originals.values())), *sums)
         made = {leaf: again for part in parts for leaf, again in part.items()}
         self._originals |= {again: leaf for leaf, again in made.items()}
-        log.warning("a round of %s has made %d leaves again", self._round.day, len(made))
+        fields = {"holders": sorted({leaf.holders[0] for leaf in leaves})[:8], "kind": self._kind.name}
+        log.warning(
+            "a round of %s has made %d leaves again", self._round.day, len(made), extra={"fields": fields}
+        )
         return {leaf: made[original] for leaf, original in originals.items() if original in made}
 
     async def _count_again(self, leaves: Sequence[Ref]) -> Made:
         numbers = sorted({self._source_of[leaf] for leaf in leaves if leaf in self._source_of})
-        sources, made = [self._sources[at] for at in numbers], Made()
+        sources, made, kind = [self._sources[at] for at in numbers], Made(), self._kind
+        for (_, before), again in zip(sources, await self._count([job for job, _ in sources]), strict=True):
+            if again and _outline(again, kind) == _outline(before, kind):
+                pairs = zip(before.leaves_of(kind), again.leaves_of(kind), strict=True)
+                made |= {old.ref: new.ref for old, new in pairs}
+        return made
+
+    async def _count(self, jobs: Sequence[Recount]) -> list[Piece | None]:
+        found: list[Piece | None] = [None] * len(jobs)
         for pause_s in PAUSES_S:
             await asyncio.sleep(pause_s)
+            left = [at for at, piece in enumerate(found) if not piece]
             try:
                 counted, has_hope = (
-                    await self._pieces.count([job for job, _ in sources], self._round.prefix),
+                    await self._pieces.count([jobs[at] for at in left], self._round.prefix),
                     False,
                 )
             except Uncounted as error:
                 counted, has_hope = error.pieces, error.is_absence
-            for (job, before), piece in zip(sources, counted, strict=True):
-                if piece and _outline(piece := checked(job, piece.within(self._round.day))) == _outline(
-                    before
-                ):
-                    made |= {old.ref: new.ref for old, new in zip(before.leaves, piece.leaves, strict=True)}
+            for at, piece in zip(left, counted, strict=True):
+                found[at] = piece and checked(jobs[at], piece.within(self._round.day))
             if not has_hope:
                 break
-            sources = [source for source, piece in zip(sources, counted, strict=True) if not piece]
-        return made
+        return found
+
+    async def _sum_again(self, total: Ref) -> Made:
+        """Make a batch's leaf from those of its members."""
+        batch = self._batch_of[total]
+        [hour] = (leaf.epoch_hour for leaf in batch.leaves if leaf.ref == total)
+        jobs = [Recount(member.segment, 0, 0, (self._kind,)) for member in batch.members]
+        pieces = list(filter(None, await self._count(jobs)))
+        leaves = tuple(leaf for piece in pieces for leaf in piece.all_leaves if leaf.epoch_hour == hour)
+        again = await self._sums.add(leaves, self._round.id) if len(pieces) == len(jobs) else None
+        return {total: again.ref} if again else {}
 
     async def _add_again(self, total: Ref) -> Made:
         """The leaves of a node's own sum lay on that node too."""
         group = self._sums.groups[total]
         found = zip(group, await self.find([leaf.ref for leaf in group]), strict=True)
-        leaves = tuple(LeafEntry(leaf.epoch_hour, ref, leaf.cells, ()) for leaf, ref in found if ref)
+        leaves = tuple(replace(leaf, ref=ref, samples=()) for leaf, ref in found if ref)
         again = await self._sums.add(leaves, self._round.id) if len(leaves) == len(group) else None
         return {total: again.ref} if again else {}

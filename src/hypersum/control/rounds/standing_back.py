@@ -15,13 +15,13 @@ SIGN_S = 1.5  # A sign counts for so long. That bridges the gaps between a close
 
 
 class StandingBack:
-    def __init__(self) -> None:
-        self._credit_s, self._asked_s, self._holds = MOST_S, monotonic(), False
+    def __init__(self, most_s: float = MOST_S) -> None:
+        self._most_s, self._credit_s, self._asked_s, self._holds = most_s, most_s, monotonic(), False
 
     def holds(self, sign_s: float, *, is_awaited: bool) -> bool:
         """Return whether to stand back now, given the time of the last sign. Ask several times a second."""
         passed_s, self._asked_s = (now_s := monotonic()) - self._asked_s, now_s
-        self._credit_s = min(MOST_S, self._credit_s + (-passed_s if self._holds else passed_s))
+        self._credit_s = min(self._most_s, self._credit_s + (-passed_s if self._holds else passed_s))
         needed_s = (0 if is_awaited else RESERVED_S) + (0 if self._holds else LEAST_S)
         self._holds = (is_awaited or now_s < sign_s + SIGN_S) and self._credit_s > needed_s
         return self._holds

@@ -50,8 +50,10 @@ def _stamp_of(call: api.Change[T]) -> api.Stamp:
 class Decisions:
     def __init__(self, term: Term, entries: Mapping[str, bytes]) -> None:
         self._term = term
-        kept = under(entries, DECIDED, Decided)
-        self._kept = deque(sorted(kept, key=lambda one: one.commit))
+        self._kept, self._by_digest = deque[Decided](), dict[bytes, list[Decided]]()
+        self._latest: dict[tuple[str, ...], Decided] = {}  # By subject.
+        for one in sorted(under(entries, DECIDED, Decided), key=lambda one: one.commit):
+            self._note(one)
         self._forgotten = 0  # The last commit of which a decision is no longer kept.
         self._grown: dict[str, int] = {}  # By day, the commit of its last receipt in this term.
         self._turns = WeakValueDictionary[tuple[str, ...], asyncio.Lock]()
@@ -64,11 +66,12 @@ class Decisions:
     async def once(self, call: api.Change[T], handler: Callable[[], Awaitable[T]]) -> T:
         """A handler that waits after making its change may be run again, if the term ends meanwhile."""
         stamp = _stamp_of(call)
-        digest = records.digest(records.encode((call.route(), replace(call, stamp=None, grant=b""))))
+        meant = replace(call, sender="") if isinstance(call, api.SignOff) else call
+        digest = records.digest(records.encode((call.route(), replace(meant, stamp=None, grant=b""))))
         async with self._turns.setdefault(call.subject[:2], asyncio.Lock()):
             # Another caller's equal call serves as well, if it was decided while this one was under way.
-            for one in self._kept:
-                if one.digest == digest and (one.caller == stamp.id or one.commit > stamp.commit):
+            for one in self._by_digest.get(digest, ()):
+                if one.caller == stamp.id or one.commit > stamp.commit:
                     if one.status != 200:
                         raise from_status(one.status, one.outcome.decode())
                     return records.decode(one.outcome, call.reply())
@@ -95,10 +98,11 @@ class Decisions:
         is_old = monotonic() - stamp.at_s > api.STAMP_S or stamp.commit < self._forgotten
         if stamp.term_id != self._term.witness.term_id or is_old:
             raise Stale("the call's stamp is too old: repeat it with a new one")
-        later = (one.subject for one in self._kept if one.commit > stamp.commit)
+        related = (*(subject[:end] for end in range(len(subject) + 1)), (*subject, ""))
+        decided = (self._latest[other] for other in related if other in self._latest)
         # A deletion gives way to what its caller can't have seen, but not to any tap's sign-offs.
         has_grown = isinstance(call, api.Delete) and self._grown.get(call.day, 0) > stamp.commit
-        if has_grown or any(other in (subject[: len(other)], (*subject, "")) for other in later):
+        if has_grown or any(one.commit > stamp.commit for one in decided):
             raise Stale(
                 "another call has changed the same thing since this one's stamp: repeat it with a new one"
             )
@@ -109,8 +113,18 @@ class Decisions:
         commits, now_s = self._term.commits, self._term.now_s()
         commit = commits.head.commit + 1
         new = Decided(new_owner(commit), commit, now_s, stamp.id, digest, subject, status, outcome)
-        self._kept.append(new)
+        self._note(new)
         commits.stage({f"{DECIDED}{new.id}/": new})
         while len(self._kept) > MAX_KEPT or self._kept[0].at_s < now_s - KEEP_S:
             self._forgotten = (old := self._kept.popleft()).commit
             commits.stage({}, [f"{DECIDED}{old.id}/"])
+            del self._by_digest[old.digest][0]
+            if not self._by_digest[old.digest]:
+                del self._by_digest[old.digest]
+            if self._latest[old.subject] is old:
+                del self._latest[old.subject]
+
+    def _note(self, decided: Decided) -> None:
+        self._kept.append(decided)
+        self._by_digest.setdefault(decided.digest, []).append(decided)
+        self._latest[decided.subject] = decided

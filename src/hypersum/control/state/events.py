@@ -127,7 +127,6 @@ class CloseAwaited(Struct, frozen=True):
     rebuilding: bool = False
     adding_much: bool = False  # A large day is being rebuilt, or a round has many leaves.
     stands_back: bool = False
-    pass_wanted: bool = False  # A reader waits for bytes or services.
 
 
 class BandsCut(Struct, frozen=True):

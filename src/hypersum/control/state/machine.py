@@ -66,6 +66,7 @@ class State:
         self.members: Mapping[str, api.Member] = tables.members
         self.groups: Mapping[str, api.Group] = tables.groups
         self.grants: Mapping[str, Grant] = tables.grants
+        self.tokens_with = tables.tokens_with
         self.taps: Mapping[str, api.Tap] = tables.taps
 
         self._silences = Silences(entries, self.members)
@@ -99,7 +100,6 @@ class State:
         self.short_of_room = self.crowded = False  # As in that.
         self.closing = False  # Someone is waiting for a publication.
         self.stands_back = False  # Work that can wait does so: see `control/rounds/standing_back.py`.
-        self.hurries_pass = False  # As in `Heartbeat`.
         self.rebuilding = self.adding_much = False  # As in `CloseAwaited`.
         self.bands: tuple[tuple[str, tuple[bytes, ...]], ...] = ()  # As in `Heartbeat`.
         self._grown: Layout | None = None
@@ -114,10 +114,13 @@ class State:
         return self.slowness.slow.keys()
 
     def has_quicker_standby(self, coordinator: str) -> bool:
-        """Whether that node has long been slow, and a sound control node could take over from it now."""
-        if coordinator not in self.slowness.named or self.halted or self.unproven or self.rebuilding:
+        """Whether that node has been slow for too long, and a sound control node could take over now.
+
+        One that has missed a heartbeat counts, since the coordinator's own link may be why.
+        """
+        if coordinator not in self.slowness.costly or self.halted or self.unproven or self.rebuilding:
             return False
-        sound = self.reports.keys() - self.down - self.quiet - self.slow
+        sound = self.reports.keys() - self.down - self.slow
         standbys = (node for node in sound if self.members[node].control and self.members[node].state == "in")
         return any(not self.reports[node].etcd_waiting for node in standbys)
 
@@ -141,6 +144,10 @@ class State:
     def writers(self) -> dict[str, int]:
         """By tap, how many files it writes at once, if the operator has said. Any other has one writer."""
         return self._tables.writers
+
+    def is_mirror(self, tap: str) -> bool:
+        """Whether the tap's new uploads are counted inside their tunnel."""
+        return bool((known := self._tables.taps.get(tap)) and known.mirror)
 
     @property
     def is_trusted(self) -> bool:
@@ -262,7 +269,6 @@ class State:
             case events.CloseAwaited():
                 self.closing, self.rebuilding = event.awaited, event.rebuilding
                 self.adding_much, self.stands_back = event.adding_much, event.stands_back
-                self.hurries_pass = event.pass_wanted and not (event.awaited and event.stands_back)
             case events.BandsCut():  # Around midnight, two days take files.
                 other = [pair for pair in self.bands if pair[0] != event.day][-1:]
                 self.bands = *other, (event.day, event.starts)
@@ -334,7 +340,8 @@ class State:
             commit, node = max((echo.ahead, node) for node, echo in self.ahead.items())
             self.halted = (
                 f"the catalog has gone backwards: node {node} saw commit {commit}, which it lacks. "
-                "Start every node that can be started, then run `hypersum cluster restore`"
+                "Mount any disk that is unmounted, and start every node that can be started. "
+                "If it is still halted, run `hypersum cluster restore`"
             )
             yield Stage({HALTED: self.halted})
         if (last := newest(self.ahead.values())) and last.tokens:

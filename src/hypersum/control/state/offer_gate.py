@@ -21,12 +21,15 @@ class OfferGate:
         self.waiting = 0  # New uploads.
 
     @contextmanager
-    def answering(self) -> Iterator[None]:
-        self._came_s[offer := object()] = monotonic()
+    def answering(self, count: int) -> Iterator[None]:
+        """Within this, so many more offers wait."""
+        offers = [object() for _ in range(min(count, MANY_OFFERS))]
+        self._came_s |= dict.fromkeys(offers, monotonic())
         try:
             yield
         finally:
-            del self._came_s[offer]
+            for offer in offers:
+                del self._came_s[offer]
             if self._is_open:
                 self._opened.set()
 

@@ -26,7 +26,10 @@ SLOTS_PER_NODE = 10
 MIN_GROUPS = 32  # A small cluster can grow about fivefold before its old slots are too large to even out.
 # A disk that is further than UNEVEN from its share is brought within TOLERANCE of it.
 UNEVEN, TOLERANCE = 0.07, 0.04
-PRESSING = 0.25  # Of the room that the average disk has left.
+PRESSING = 0.5  # A disk with less than this share of the average one's room has slots moved off it.
+NEW_SHARE = (
+    0.5  # One with less than this share of the average one's data, and of its slots, is as good as new.
+)
 KINSHIP_WEIGHT = 30  # How much more a move is worth if it reunites like groups.
 CHOICES = 12
 REPAIRERS = SLOTS_PER_NODE  # A lost node's slots go to about this many, however empty one of them is.
@@ -381,9 +384,16 @@ def _fill(disks: Mapping[str, Space]) -> float:
 
 
 def is_pressing(disks: Mapping[str, Space]) -> bool:
-    """Whether the disks differ by enough of their room to be worth the slower closes that moves bring."""
-    fill = _fill(disks)
-    return max(map(abs, deviations(disks).values())) * fill > PRESSING * (1 - fill)
+    """Whether some disk would fill long before the others. One that is emptier than they are does no harm."""
+    usual = sum(disk.room for disk in disks.values()) / max(1, sum(disk.capacity for disk in disks.values()))
+    return any(disk.room < PRESSING * usual * disk.capacity for disk in disks.values()) or usual <= 0
+
+
+def has_new_disk(layout: Layout, disks: Mapping[str, Space]) -> bool:
+    """Whether one is nearly empty for lack of slots, and not just because its machine took little work."""
+    slots = {node: len(layout.groups_of(node)) for node in disks}
+    few = NEW_SHARE * sum(slots.values()) / len(slots)
+    return any(1 + own < NEW_SHARE and slots[node] < few for node, own in deviations(disks).items())
 
 
 def deviations(disks: Mapping[str, Space]) -> dict[str, float]:

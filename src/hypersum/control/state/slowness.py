@@ -8,6 +8,7 @@ from heapq import nlargest
 from logging import INFO, WARNING
 from math import ceil, inf
 from statistics import median
+from typing import NamedTuple
 
 from hypersum.control.state.events import Effect, Log
 from hypersum.protocol.api import Resource
@@ -18,16 +19,31 @@ CONFIRM_S = 2.0  # By then every node has probed again, so a load that has hit t
 NAMED_S = 15.0  # A shorter spell needs no operator.
 
 
+class _Lag(NamedTuple):
+    resource: Resource
+    factor: float  # Times the median.
+    since_s: float
+
+
+def _bearable_s(lag: _Lag) -> float:
+    """Return how long a coordinator may be so slow. Every answer waits for its link and its disk.
+
+    So the worse those are, the sooner it goes. A slow CPU costs only what the coordinator has to compute.
+    """
+    return NAMED_S if lag.resource == "cpu" else max(CONFIRM_S, NAMED_S * FACTOR / lag.factor)
+
+
 class Slowness:
     def __init__(self) -> None:
         self.slow: dict[str, Resource] = {}
         self.named: dict[str, Resource] = {}  # Those that `health` names.
+        self.costly: set[str] = set()  # Too slow to coordinate: see `_bearable_s`.
         self.usual_s: dict[Resource, float] = {}  # The medians.
         self.inherited: Set[str] = frozenset()  # Slow in the last term, so one report confirms it.
         self._times_s: dict[str, Mapping[Resource, float]] = {}
         self._judged_without: Set[str] | None = None  # The nodes then down. None if a time has changed since.
         self._is_busy = False
-        self._behind: dict[str, tuple[Resource, float]] = {}  # With since when. The furthest comes first.
+        self._behind: dict[str, _Lag] = {}  # The furthest comes first.
 
     def on_report(self, node: str, times_s: Mapping[Resource, float]) -> None:
         if times_s != self._times_s.get(node):
@@ -44,9 +60,10 @@ class Slowness:
         for node in sorted(slow.keys() - self.slow.keys()):
             yield Log(WARNING, f"node {node} has a slow {slow[node]}, so work goes round it")
         self.slow = slow
+        self.costly = {n for n, lag in self._behind.items() if lag.since_s + _bearable_s(lag) <= steady_s}
 
     def _behind_since(self, at_s: float) -> dict[str, Resource]:
-        return {node: resource for node, (resource, since_s) in self._behind.items() if since_s <= at_s}
+        return {node: lag.resource for node, lag in self._behind.items() if lag.since_s <= at_s}
 
     def _judge(self, down: Set[str], steady_s: float) -> None:
         up = {node: times_s for node, times_s in self._times_s.items() if node not in down}
@@ -62,8 +79,8 @@ class Slowness:
                     usual_s = max(usual_s, nlargest(most + 1, known_s.values())[-1])
                 behind |= {n: (s / usual_s, resource) for n, s in known_s.items() if s > FACTOR * usual_s}
         worst = sorted(behind, key=behind.__getitem__, reverse=True)[:most]
-        since_s = {node: at_s for node, (_, at_s) in self._behind.items()}
+        since_s = {node: lag.since_s for node, lag in self._behind.items()}
         since_s |= dict.fromkeys(self.inherited, -inf)
         self.inherited -= up.keys()
-        self._behind = {node: (behind[node][1], since_s.get(node, steady_s)) for node in worst}
+        self._behind = {n: _Lag(behind[n][1], behind[n][0], since_s.get(n, steady_s)) for n in worst}
         self._judged_without = frozenset(down)

@@ -3,7 +3,7 @@
 Part of `State`, with no I/O. Each change to memory yields the same change for the catalog.
 """
 
-from collections.abc import Iterable, Iterator, Mapping, Set
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from logging import INFO
 from typing import TypeVar
 
@@ -16,7 +16,7 @@ from hypersum.node.label import incarnation_of
 from hypersum.plan import records
 from hypersum.plan.day import CLOCK_ALLOWANCE_S
 from hypersum.protocol import api
-from hypersum.protocol.placement import Layout
+from hypersum.protocol.placement import Layout, without_catalogs
 from hypersum.protocol.tls_names import key_host
 from hypersum.protocol.view import Grant, Tokens, View
 from hypersum.protocol.witness import Lineage, Witness
@@ -68,6 +68,7 @@ class Tables:
         self._term_id, self._number = start.term_id, start.commit + 1
         self._remembered_admins: tuple[Grant, ...] = ()
         self._view: View | None = None
+        self._by_digest: dict[bytes, list[api.Token]] | None = None
         self._layout: Layout | None = None
 
     @property
@@ -85,9 +86,21 @@ class Tables:
         kept = (g for g in self.grants.values() if g.token.role != "admin" or is_emptied)
         return *kept, *self._remembered_admins
 
+    def tokens_with(self, digest: bytes) -> Sequence[api.Token]:
+        """Return the honoured tokens that have one secret."""
+        if self._by_digest is None:
+            self._by_digest = {}
+            for grant in self.honoured:
+                self._by_digest.setdefault(grant.digest, []).append(grant.token)
+        return self._by_digest.get(digest, ())
+
+    def _on_regrant(self) -> None:
+        self._view = self._by_digest = None
+
     def honour_admins(self, admins: tuple[Grant, ...]) -> None:
         if admins != self._remembered_admins:
-            self._remembered_admins, self._view = admins, None
+            self._remembered_admins = admins
+            self._on_regrant()
 
     def view(self, lineage: Lineage) -> View:
         if self._view is None:
@@ -147,7 +160,8 @@ class Tables:
         yield from self._put_replaced(self._replaced | {old})
 
     def on_drain(self, node: str) -> Iterator[Effect]:
-        staying = sum(member.state == "in" and member.id != node for member in self.members.values())
+        holders = without_catalogs(list(self.members.values()))
+        staying = sum(member.state == "in" and member.id != node for member in holders)
         if staying < (copies := self.layout.copies):
             raise HypersumError(f"without node {node} too few are left for {copies} copies: add one")
         yield from self.put_member(replace(self.members[node], state="draining"))
@@ -186,14 +200,16 @@ class Tables:
                 raise HypersumError(f"there is already a token {name!r}: revoke it, or choose another name")
         elif any(other.digest == grant.digest for other in self.grants.values()):
             raise HypersumError("another token has this secret: create one with a new secret")
-        self.grants[name], self._view = replace(grant, term_id=self._term_id), None
+        self.grants[name] = replace(grant, term_id=self._term_id)
+        self._on_regrant()
         yield Stage({token_key(name): self.grants[name]})
 
     def take_revocations(self, of_halt: Tokens) -> Iterator[Effect]:
         """Shut out the machines that a halted catalog did, though no restore has ended that halt."""
         for grant in sorted(of_halt.revocations, key=lambda one: one.digest):
             if (name := grant.token.name) not in self.grants:
-                self.grants[name], self._view = grant, None
+                self.grants[name] = grant
+                self._on_regrant()
                 yield Stage({token_key(name): grant})
 
     def on_revoke(self, name: str) -> Iterator[Effect]:
@@ -218,7 +234,7 @@ class Tables:
 
     def drop_token(self, name: str, puts: Mapping[str, object] | None = None) -> Iterator[Effect]:
         del self.grants[name]
-        self._view = None
+        self._on_regrant()
         yield Stage(puts or {}, [token_key(name)])
 
     def on_tap_heard(self, heard: events.TapHeard, now_s: float) -> Iterator[Effect]:
@@ -240,6 +256,8 @@ class Tables:
             taps = (replace(tap, silence_s=call.silence_s, silence_set=True) for tap in taps)
         if call.writers:
             taps = (replace(tap, writers=call.writers) for tap in taps)
+        if call.mirror is not None:
+            taps = (replace(tap, mirror=call.mirror) for tap in taps)
         # Each word is dated after the last, whatever the clocks say: see `archive/taps.py`.
         yield from self.on_taps_given(
             replace(t, listed=call.listed, set_s=max(now_s, t.set_s + 0.001)) for t in taps

@@ -11,9 +11,12 @@ from hypersum.control.state.events import Event, Log, Recheck, Stage
 from hypersum.control.state.leases import Leases
 from hypersum.control.state.loads import Saturation
 from hypersum.control.state.machine import SETTINGS, State
+from hypersum.control.state.pace import Pace
 from hypersum.control.state.tables import GROUPS, MEMBERS, TAPS, TOKENS
 from hypersum.control.state.unexplained_blobs import UNEXPLAINED, UnexplainedBlobs
 from hypersum.node.storage import Storage
+from hypersum.protocol.api import Upload
+from hypersum.protocol.messages import Hold
 from hypersum.protocol.witness import Witness
 from hypersum.store.blob_names import new_owner
 from hypersum.store.commits import Commits
@@ -33,14 +36,16 @@ class Term:
             entries, self.witness, settings, wall_s=time.time(), steady_s=monotonic(), absent=absent
         )
         self.state.slowness.inherited = self.follower.slow
-        self.leases = Leases(commits, entries)
+        self.leases = Leases(commits, entries, self._reported_uploads)
         self.capacities = Capacities(self.state, commits, entries)
         self.unexplained = UnexplainedBlobs(commits, entries)
         self.appended_s = float("-inf")  # When the last append was recorded.
-        self.saturation = Saturation()
+        self.saturation, self.pace = Saturation(), Pace()
         self.makes_room = False  # For some file, though uploads go on.
         self.repair_share = self.owed_share = 0.0  # As in `Heartbeat`.
         self.owes_audit = True  # Likewise.
+        self.hold: Callable[[], Hold] = lambda: Hold.NONE  # See `Rounds`.
+        self.table_waits: Callable[[], bool] = lambda: False  # See `Tabler`.
         self.has_captures_to_expire: Callable[[], bool] = lambda: False  # See `RoomMaker`.
         self._running: set[str] = set()  # Ids of this coordinator's own rounds and writes.
         self._nodes, self._groups = set(self.state.down), set[str]()  # To be checked again.
@@ -85,12 +90,12 @@ class Term:
 
     def open_ids(self) -> list[str]:
         """Return the ids of the rounds and uploads under way, as of the last heartbeat."""
+        reported = (upload.id for upload in self._reported_uploads())
+        return [*sorted(self._running), *self.leases.open_ids(), *reported]
+
+    def _reported_uploads(self) -> Iterator[Upload]:
         live = (report for node, report in self.state.reports.items() if node not in self.state.down)
-        return [
-            *sorted(self._running),
-            *self.leases.open_ids(),
-            *(upload.id for report in live for upload in report.uploads),
-        ]
+        return (upload for report in live for upload in report.uploads)
 
     @contextmanager
     def owner(self, known: str = "") -> Iterator[str]:

@@ -27,7 +27,6 @@ from hypersum.store.pacing import paced
 TICK_S, NODES_A_TICK = 0.25, 250
 EMPTY_BYTES = 2**16  # A cluster with less than this on each disk has only its journal.
 SETTLE_S = 2.0  # Nodes that are added together are evened out together.
-NEW_DEVIATION = -0.5  # A disk with under half of its share is as good as new.
 SMALL_CLUSTER = 64
 STEPS_A_TURN = 4
 LISTED_GROUPS = 64  # At once, since each may have years of blobs.
@@ -166,7 +165,7 @@ class Balancer:
             return
         troubles = self._redundancy.troubles.values()
         # An earlier coordinator may have seen them join.
-        has_new = self._growing or min(slot_plans.deviations(disks).values()) < NEW_DEVIATION
+        has_new = self._growing or slot_plans.has_new_disk(layout, disks)
         if is_stalled := has_new and room_estimates.are_stalled(state, troubles, {}):
             # Only the new nodes can end those moves. No room that they would free may be counted on.
             disks = {node: replace(disk, room=min(disk.room, disk.ready)) for node, disk in disks.items()}
@@ -177,7 +176,8 @@ class Balancer:
             deviations = slot_plans.deviations(disks)
             worst = max(map(abs, deviations.values()))
             spread = sum(deviation**2 for deviation in deviations.values())
-            if worst < UNEVEN or not (self._growing or slot_plans.is_pressing(disks)):
+            is_lopsided = slot_plans.has_new_disk(layout, disks) or slot_plans.is_pressing(disks)
+            if worst < UNEVEN or not (self._growing or is_lopsided):
                 self._spread = inf
             elif spread > 0.95 * self._spread:
                 self._spread, self._rest_until_s = inf, now_s + rest_s

@@ -46,7 +46,7 @@ class RoomMaker:
         self.is_letting_go = False  # Captures have expired, and no audit has yet counted them as litter.
         self._short_passes = 0  # In a row, after which more than garbage had left too little room.
         self._roomy_s = self._clear_s = monotonic()
-        self._lasting_obstacle = ""
+        self._lasting_obstacle, self._was_crowded = "", False
         term.has_captures_to_expire = self._has_captures_to_expire
 
     @property
@@ -74,6 +74,10 @@ class RoomMaker:
             self._clear_s = monotonic()
         self._lasting_obstacle = obstacle if monotonic() > self._clear_s + BLOCKED_S else ""
         self._term.makes_room = bool(self.requests.largest()) and not obstacle
+        layout = self._state.layout
+        if self._term.is_crowded and not self._was_crowded and layout.by_node is not layout:
+            self._journal.condense()  # Moving copies apart and back has made it longer: see `spreading.py`.
+        self._was_crowded = self._term.is_crowded
         if not self._term.is_crowded or self.why_captures_stay():
             self.wait_afresh()
 

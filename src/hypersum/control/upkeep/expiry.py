@@ -91,6 +91,17 @@ def overdue(days: Collection[Day], before_s: float, *, now_s: float) -> list[Day
     ]
 
 
+def to_thin(days: Collection[Day], before_s: float) -> list[Day]:
+    """Return the days with quiet minutes whose captures were all secured before a time, and may have gone."""
+    return [
+        day
+        for day in days
+        if day.may_be_thinned
+        and day.secured_before(before_s) == day.receipts
+        and start_s(day.day) <= before_s
+    ]
+
+
 def expired(
     days: Collection[Day], before_s: float, is_redundant: Callable[[Day], bool], *, now_s: float
 ) -> list[Day]:
@@ -98,5 +109,5 @@ def expired(
     return [
         replace(day, expired=day.secured_before(before_s))
         for day in overdue(days, before_s, now_s=now_s)
-        if not day.owes_measures and is_redundant(day)
+        if not day.owes_table and is_redundant(day)
     ]

@@ -32,6 +32,7 @@ from hypersum.control.upkeep.draining import Draining
 from hypersum.control.upkeep.early_expiry import RoomMaker
 from hypersum.control.upkeep.lost_bytes import mend_bytes
 from hypersum.control.upkeep.report import upkeep
+from hypersum.control.upkeep.thinner import Thinner
 from hypersum.errors import HypersumError
 from hypersum.node.relay import ask_each
 from hypersum.node.transport import as_error
@@ -80,6 +81,7 @@ class Janitor:
         rounds.runner.is_matrix_lost = lambda day: bool((loss := self.redundancy.loss(day)) and loss.snapshot)
         self._auditor = Auditor(term, journal, holdings, self._reader, self.redundancy, self._needs_room)
         self._balancer = Balancer(term, holdings, self._auditor.settled, self.redundancy)
+        self._thinner = Thinner(term, index, self.redundancy)
         self._draining = Draining(term, index, heartbeats, self.redundancy, self._auditor)
         self.drain = self._draining.drain
         self.room = RoomMaker(term, index, journal, rounds, self._reader, self.redundancy)
@@ -132,6 +134,7 @@ class Janitor:
             group.create_task(self._balancer.run())
             group.create_task(self._auditor.count_settled_days())
             group.create_task(self._raise_watermark())
+            group.create_task(self._thinner.run())
             group.create_task(self._watch())
             group.create_task(self._note_disks())
             while True:
@@ -171,8 +174,7 @@ class Janitor:
             rebuilt = [day for day in self._index.open_days.values() if day.rebuild > day.last_version]
             large = self._rounds.has_many_leaves or any(day.receipts >= LARGE_RECEIPTS for day in rebuilt)
             closing, stands_back = self._rounds.closing, self._rounds.stands_back()
-            pass_wanted = monotonic() < self._rounds.pass_wanted_until_s
-            self._term.handle(events.CloseAwaited(closing, bool(rebuilt), large, stands_back, pass_wanted))
+            self._term.handle(events.CloseAwaited(closing, bool(rebuilt), large, stands_back))
             self.room.watch()
             await asyncio.sleep(TICK_S)
 
@@ -223,7 +225,7 @@ class Janitor:
         for name in [name for name in redundancy.damaged_days() if name not in self._reader.unread]:
             with suppress(HypersumError):  # Its receipts tell which lost captures it needs.
                 await self._index.ledger(name)
-        await mend_bytes(self._term, self._index, self._rounds.runner, redundancy)
+        await mend_bytes(self._term, self._index, redundancy)
         self._draining.finish()
         self.room.size_reserves()
         self.room.is_letting_go &= bool(self._sections_due)
@@ -410,7 +412,9 @@ class Janitor:
         for day in expiry.secured(days, now_s, state.settings, is_redundant):
             index.put(day)
         before_s = now_s - state.settings.keep_captures_s
-        for day in expiry.expired(days, before_s, self.redundancy.is_read, now_s=now_s):
+        held = self._thinner.take(expiry.to_thin(days, before_s))
+        going = [day for day in days if day.day not in held]
+        for day in expiry.expired(going, before_s, self.redundancy.is_read, now_s=now_s):
             self._expire(day)
 
     def _expire(self, day: Day) -> None:

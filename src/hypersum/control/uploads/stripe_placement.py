@@ -28,7 +28,9 @@ from hypersum.protocol.volumes import Reports, spare_shares
 
 STEP_S = 0.6  # About how long a tap takes to send four pieces.
 DISKS_A_STEP = 250  # The room of more is looked at less often, as their reports are.
-CHOICES = 8  # Groups to compare, unless all are busy. Looking at all would cost nodes times stripes.
+# Groups to compare. Looking at all would cost nodes times stripes. In a backlog all are busy, so two will do.
+# While many taps send, each group has its turn many times in a step, and only its nodes are compared.
+CHOICES = 8
 # Work, in units of receiving one shard.
 Load = Callable[[Member], float]
 PIECE_WORK, CONTROL_WORK, RELAY_WORK, SUSPECT_WORK = 2.2, 0.5, 10.0, 100.0
@@ -60,14 +62,14 @@ class Slots:
     def __init__(self, term: Term) -> None:
         self._term, self._state = term, term.state
         self._loads, self._step = Loads(), 0
-        self._timed_s = -inf
+        self._timed_s, self._gap_s, self._has_time = -inf, 0.0, True
         self._weights: dict[str, float] = {}  # By node: see FULLER.
         self._starts, self._room = Starts(), 0
         self.lasting = Lasting(term.state)
-        self._missed, self._absent_zones = (0, 0, 0, 0, 0), frozenset[str]()
+        self._missed, self._absent_zones = (0, 0, 0, 0, 0, 0), frozenset[str]()
         self._layout: Layout | None = None
         self._turns: deque[dict[str, Member]] = deque()
-        self._targets: dict[str, Target] = {}  # By slot.
+        self._targets: dict[str, Target] = {}  # By slot. They last as long as the standings.
         self._standings: dict[str, tuple[float, float] | None] = {}  # They last for a step at most.
 
     def lease(self, call: Place) -> Lease:
@@ -126,9 +128,10 @@ class Slots:
             self._layout, self._turns = layout, deque(map(layout.slots, groups))
             self._targets, self._standings = {}, {}
             self.lasting.forget()
-        missed = len(state.down), len(state.quiet), len(state.full), len(state.reports), step
+        missed = len(state.down), len(state.slow), len(state.quiet), len(state.full), len(state.reports), step
         if self._missed != missed:
             self._standings.clear()
+            self._targets.clear()
             self._missed, self._absent_zones = missed, _absent_zones(layout, state.down | state.quiet)
             self._loads.forget_before(step)
         if monotonic() - self._timed_s > STEP_S * max(1, len(layout.ring) / DISKS_A_STEP):
@@ -136,7 +139,9 @@ class Slots:
             self._room = int(sum(spare_shares(reports := ring_reports(state)).values()))
             is_backlog = self._term.leases.backlog or self._term.saturation.has_lasted(BACKLOG_S, monotonic())
             self._weights = _weights_by_fullness(reports) if is_backlog else {}
-        self._step = step
+            self._targets.clear()
+        self._step, self._gap_s = step, self._term.pace.gap_s(monotonic())
+        self._has_time = not (self._gap_s or self._term.leases.backlog)
         return step
 
     def _add_work(self, member: Member, step: int, work: float, is_shard: bool = False) -> None:
@@ -205,7 +210,7 @@ class Slots:
         copies = max(layout.copies, min(COPIES, self._term.follower.control_count))
         may_code = pieces == DATA_SHARDS and state.settings.data_stripes > 1
         shapes = [(SHARDS, True)] * may_code + [(copies, False)]
-        wanted = 2 if self._term.leases.backlog else CHOICES
+        wanted = CHOICES if self._has_time else 1 if self._gap_s else 2
         apart = min(copies, len(layout.machines))
         for turn in range(len(self._turns)):
             self._turns.rotate(-1)
@@ -253,15 +258,14 @@ class Slots:
         # Each spare has a machine of its own, so a sender can take any without thinking of machines.
         spares, machines = [], {layout.machine_of(members[slot].id) for slot in chosen}
         for slot in choice.usable:
-            if (machine := layout.machine_of(members[slot].id)) not in machines:
+            if slot not in chosen and (machine := layout.machine_of(members[slot].id)) not in machines:
                 spares.append(slot)
                 machines.add(machine)
         limit = layout.zone_limit(len(chosen), striped=not choice.copied)
-        for slot, member in members.items():
-            factor = max(self._cpu_factor(member.id), self._weights.get(member.id, 1))
-            slow = factor > SLOW or member.id in self._state.slow
-            if slot not in self._targets or self._targets[slot].slow != slow:
-                self._targets[slot] = Target(slot, member.id, member.endpoint, member.zone, slow)
+        for slot in (slot for slot in members if slot not in self._targets):
+            node = (member := members[slot]).id
+            slow = max(self._cpu_factor(node), self._weights.get(node, 1)) > SLOW or node in self._state.slow
+            self._targets[slot] = Target(slot, node, member.endpoint, member.zone, slow)
         targets, others = (tuple(map(self._targets.__getitem__, some)) for some in (chosen, spares))
         yield Placement(held, targets, others, limit)
         for _ in range(pieces - held):

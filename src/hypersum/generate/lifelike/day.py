@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from itertools import pairwise
+from itertools import pairwise, starmap
 from pathlib import Path
 from typing import NamedTuple
 
@@ -11,11 +11,11 @@ from msgspec import Struct, field
 
 from hypersum.generate.folder import path_of, write_whole
 from hypersum.generate.lifelike.incidents import Incident, plant
-from hypersum.generate.lifelike.packets import records_of
+from hypersum.generate.lifelike.packets import Batch, records_of
 from hypersum.generate.lifelike.routine import Routine
 from hypersum.generate.lifelike.site import HOME, OFFICE_PACKETS, SLOT_S, SLOTS, Site
 from hypersum.generate.lifelike.talks import Flows, flows_of, joined
-from hypersum.generate.records import Compression, capture_of
+from hypersum.generate.records import Compression, capture_of, interleave
 from hypersum.generate.traffic import tap_name
 from hypersum.generate.truth import addresses, by_hour, checksum
 from hypersum.periods import HOURS, start_s
@@ -81,6 +81,11 @@ def flows_in(site: Site, file: File) -> Iterator[tuple[int, Flows]]:
         yield slot, flows_of(table, slot, random)
 
 
+def records_in(site: Site, file: File, slot: int, flows: Flows) -> Iterator[Batch]:
+    """Yield the records of a slot's flows, which are the same each time."""
+    return records_of(flows, start_s(site.day), site.random("packets", file.tap_number, slot))
+
+
 def _hour_of(slot: int) -> int:
     return slot * SLOT_S // 3600
 
@@ -91,7 +96,7 @@ def write_file(site: Site, folder: Path, compression: Compression, file: File) -
     def records() -> Iterator[memoryview]:
         for slot, flows in flows_in(site, file):
             truth.count(_hour_of(slot), flows)
-            yield from records_of(flows, start_s(site.day), site.random("packets", file.tap_number, slot))
+            yield from starmap(interleave, records_in(site, file, slot, flows))
 
     write_whole(path_of(folder, file, compression), capture_of(records(), compression))
     return truth

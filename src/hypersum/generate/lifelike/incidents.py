@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from hypersum.errors import HypersumError
 from hypersum.generate.laws import Floats
-from hypersum.generate.lifelike.routine import HTTPS, SMB, SSH, bulk
+from hypersum.generate.lifelike.routine import HTTPS, SMB, SSH, bulk, listens
 from hypersum.generate.lifelike.site import (
     FILE_SERVER,
     SLOT_S,
@@ -68,7 +68,9 @@ class _Scene:
         hosts = hosts[hosts != self.host]
         replied = is_always_on(hosts) & (hosts >> 8 == self.office >> 8)
         at_s = self._times(len(hosts), lasts_s)
-        return _named(self.host), talks(self.host, hosts, service, at_s, replied=replied)
+        return _named(self.host), talks(
+            self.host, hosts, service, at_s, replied=replied, refused=~listens(hosts, service[1])
+        )
 
     def sweep(self) -> tuple[list[str], Talks]:
         """A workstation tries every address of its office, or of many more, within minutes."""
@@ -107,7 +109,9 @@ class _Scene:
         """A workstation tries thousands of its file server's ports."""
         ports, victim = np.arange(1, self._between(10_000, 65_536)), self.office + FILE_SERVER
         at_s = self._times(len(ports), self._between(120, 1800))
-        return _named(self.host, victim), talks(self.host, victim, (TCP, ports), at_s)
+        return _named(self.host, victim), talks(
+            self.host, victim, (TCP, ports), at_s, refused=~listens(victim, ports)
+        )
 
     def spread(self) -> tuple[list[str], Talks]:
         """A workstation copies a file to 12 to 30 of its neighbours, to which it has never spoken."""

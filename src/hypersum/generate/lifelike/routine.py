@@ -197,7 +197,14 @@ class _Slot:
             sweeping = offices[self._during(3600 * (10 + 5 * site.habit("sweep", offices)), SLOT_S)]
             hosts = hosts_of(sweeping, range(1, MONITOR), range(MONITOR + 1, 255))
             at_s = self.start_s + (hosts & 255)
-            yield talks(office_of(hosts) + MONITOR, hosts, SSH, at_s, replied=self._is_on(hosts))
+            yield talks(
+                office_of(hosts) + MONITOR,
+                hosts,
+                SSH,
+                at_s,
+                replied=self._is_on(hosts),
+                refused=~listens(hosts, SSH[1]),
+            )
 
     def visits(self) -> Iterator[Talks]:
         site, offices = self.site, self.day.offices
@@ -215,7 +222,18 @@ class _Slot:
         scanners, at_s = self._some(day.scanners[active], SLOT_S * day.probes_per_s[active])
         hosts = random.choice(day.offices, len(scanners)) + random.integers(256, size=len(scanners))
         ports = SCANNED_PORTS[scanners % len(SCANNED_PORTS)]
-        yield talks(scanners, hosts, (TCP, ports), at_s, replied=is_always_on(hosts))
+        yield talks(
+            scanners, hosts, (TCP, ports), at_s, replied=is_always_on(hosts), refused=~listens(hosts, ports)
+        )
+
+
+def listens(hosts: npt.ArrayLike, ports: npt.ArrayLike) -> npt.NDArray[np.bool_]:
+    """Say which inside hosts accept a call to a port. The others reset it."""
+    own = np.asarray(hosts) & 255
+    serves = np.isin(own, SERVERS) & np.equal(ports, SSH[1])
+    for host, (_, port) in (WEB_SERVER, HTTPS), (FILE_SERVER, SMB), (PRINTER, PRINTING):
+        serves |= (own == host) & np.equal(ports, port)
+    return np.asarray(serves)
 
 
 def bulk(

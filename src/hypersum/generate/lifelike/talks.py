@@ -13,7 +13,7 @@ TCP, UDP = 6, 17
 SMALL, FULL = 74, 1514  # On the wire: a bare TCP segment, and a full frame.
 _TALK = np.dtype(
     [
-        *((name, np.int64) for name in ("client", "server", "protocol", "port", "ipv6")),
+        *((name, np.int64) for name in ("client", "server", "protocol", "port", "ipv6", "refused")),
         *((name, np.int64) for name in ("sent", "sent_size", "replied", "replied_size")),
         *((name, np.float64) for name in ("start_s", "lasts_s")),
     ]
@@ -32,13 +32,15 @@ def talks(
     sizes: tuple[npt.ArrayLike, npt.ArrayLike] = (SMALL, SMALL),
     lasts_s: npt.ArrayLike = 0,
     ipv6: npt.ArrayLike = False,
+    refused: npt.ArrayLike = False,
 ) -> Talks:
     """Return a table of conversations. Each argument is one value for all, or one for each.
 
     `service` is the protocol and the server's port. `sent` and `replied` count packets, and `sizes` gives
     their bytes on the wire. Times count from midnight, and a conversation ends with its slot at the latest.
+    A server answers a `refused` call with a reset.
     """
-    values = client, server, *service, ipv6, sent, sizes[0], replied, sizes[1], start_s, lasts_s
+    values = client, server, *service, ipv6, refused, sent, sizes[0], replied, sizes[1], start_s, lasts_s
     table = np.empty(np.broadcast_shapes((1,), *map(np.shape, values)), _TALK)
     for name, value in zip(_TALK.names or (), values, strict=True):
         table[name] = value
@@ -59,6 +61,7 @@ class Flows(NamedTuple):
     src_port: Ints
     dst_port: Ints
     is_reply: npt.NDArray[np.bool_]
+    is_refused: npt.NDArray[np.bool_]
     packets: Ints
     first_size: Ints  # TCP begins with a bare segment.
     size: Ints
@@ -106,6 +109,7 @@ def flows_of(table: Talks, slot: int, random: np.random.Generator) -> Flows:
         src_port=both(own_port, table["port"]),
         dst_port=both(table["port"], own_port),
         is_reply=np.arange(2 * len(table)) >= len(table),
+        is_refused=both(table["refused"]) > 0,
         packets=both(table["sent"], table["replied"]),
         first_size=np.where(protocol == TCP, least, size),
         size=size,

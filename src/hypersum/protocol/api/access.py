@@ -41,7 +41,7 @@ class CreateToken(_NamedToken[None], frozen=True):
     """The caller draws the secret, so that a repeated call is harmless."""
 
     secret: Annotated[str, Meta(min_length=32, max_length=256)]
-    grants: Literal["tap", "read", "admin"]
+    grants: Literal["tap", "ask", "read", "admin"]
     tap: Name | None = None
     lifetime_s: Annotated[int, Meta(ge=1, le=2**32)] | None = None
 

@@ -1,12 +1,13 @@
 """The calls that copy days to an archive, and take them back."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from hypersum.plan.columns import Columns
 from hypersum.plan.day import Snapshot
-from hypersum.plan.manifest import Measured
+from hypersum.plan.manifest import DayInfo
 from hypersum.protocol.api.calls import Call, Change, Day, Name
 from hypersum.protocol.api.days import MatrixChange
 from hypersum.protocol.api.taps import Tap
@@ -105,6 +106,9 @@ class Version(Struct, frozen=True, omit_defaults=True):
         )
 
 
+Aging = Literal["", "thin", "remove"]
+
+
 class HeldDay(Struct, frozen=True, omit_defaults=True):
     day: str
     last_version: int = 0
@@ -120,18 +124,21 @@ class HeldDay(Struct, frozen=True, omit_defaults=True):
     )
     is_lost: bool = False  # Some of its matrix is, and it can't be made again.
     equal_manifests: tuple[bytes, ...] = ()  # As in `Day`, if it is lost.
-    measured: Measured | None = None  # Its bytes and services, even if they lack some files.
+    columns: Columns = Columns()  # Even if they lack some files.
     lost_only_bytes: bool = False
     last_gone: int = (
-        0  # The last published receipt whose capture is lost or expired, so that no pass reads it.
+        0  # The last published receipt whose capture is lost or expired, so that no table gains it.
     )
     at_ms: int = 0  # When all this was so, by the cluster's clock.
     off_site_files: bytes = b""  # As in `Day`.
     replaces: tuple[bytes, ...] = ()  # The manifests' digests of the deleted versions that it stands for.
+    is_archived: bool = False  # The home has its newest version, which has all its captures.
+    aging: Aging = ""  # What the settings ask of the home for this expired day, and no run has finished.
+    is_removed: bool = False  # By `keep_archived_days`.
 
 
 class Home(Struct, frozen=True, omit_defaults=True):
-    """The one archive into which days may expire."""
+    """The one archive into which days may expire, and for which taps keep their files."""
 
     id: Name
     place: Annotated[str, Meta(max_length=5000)]
@@ -154,6 +161,27 @@ class ListVersions(Call[list[HeldDay]], frozen=True):
 
 class GetHome(Call[Home | None], frozen=True):
     role = "read"
+
+
+class Expired(Struct, frozen=True):
+    home: Home | None
+    days: tuple[DayInfo, ...] = ()
+    held: HeldDay | None = None
+
+
+class ListExpired(Call[Expired], frozen=True):
+    """Return the `days` that have expired into the home, or what is `held` of one day if it has expired."""
+
+    role = "read"
+    day: Day | None = None
+
+
+class NoteAged(Call[None], frozen=True):
+    """Say that the home has done a day's `aging`."""
+
+    day: Day
+    off_site: str
+    done: Aging
 
 
 class SetHome(Change[Home], frozen=True):
@@ -218,6 +246,18 @@ class TakeTaps(Change[list[Tap]], frozen=True):
 
 LINE_CHARS = 2000
 _Line = Annotated[str, Meta(max_length=LINE_CHARS, pattern=r"\A[^\x00-\x1f\x7f-\x9f]*\Z")]
+
+
+class NoteArchived(Call[str], frozen=True):
+    """Say that the home has a version whole, so that taps need keep its files no longer.
+
+    Return why the day can't expire yet, if it stays for those taps.
+    """
+
+    role = "read"
+    day: Day
+    manifest: Annotated[bytes, Meta(max_length=64)]  # Its digest.
+    archive: Name  # The id of its `Home`. A word on any other archive says nothing.
 
 
 class NoteRun(Call[None], frozen=True):

@@ -14,7 +14,7 @@ CALL_S = 5.0
 STAMP_S = 30.0  # A `Change` takes effect within this time of its stamp, or never.
 UNDECIDED = "may or may not have taken effect"  # In the refusal of a `Change` that spans a restore.
 DISK_HEADER = "Hypersum-Disk"  # A request with `Member.disk` here is refused by any other disk.
-Role = Literal["tap", "read", "admin", "node"]
+Role = Literal["tap", "ask", "read", "admin", "node"]
 Halts = Literal["none", "migration", "any"]
 Day = Annotated[str, Meta(pattern=r"\A[0-9]{4}-[0-9]{2}-[0-9]{2}\Z")]
 Name = Annotated[str, Meta(pattern=r"\A[^/\x00-\x1f\x7f]{1,255}\Z")]

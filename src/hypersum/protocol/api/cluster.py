@@ -36,6 +36,8 @@ class ClusterStatus(Struct, frozen=True):
     slow: dict[str, Resource] = field(default_factory=dict)  # The nodes that work goes round, and why.
     empty_disks: tuple[str, ...] = ()  # Nodes that wait, since an empty folder is in the place of their disk.
     archive_troubles: dict[str, str] = field(default_factory=dict)  # Why runs fail, by the archive's place.
+    home: str = ""  # The place of the home archive.
+    unarchived_s: float = 0  # Since the end of the oldest published day that the home lacks some of.
     next: str = ""  # If this is a page and more follow, the `first` to ask for.
 
     def followed_by(self, page: "ClusterStatus") -> "ClusterStatus":

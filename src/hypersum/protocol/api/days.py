@@ -5,7 +5,8 @@ from typing import Annotated
 from msgspec import Meta, Struct, field
 
 from hypersum.plan.first_close import FirstClose
-from hypersum.plan.manifest import DayInfo, Measured, Part
+from hypersum.plan.manifest import DayInfo, Measured, Part, Table
+from hypersum.plan.retracted import Retracted
 from hypersum.protocol.api.calls import Call, Change, Day, R
 from hypersum.protocol.api.nodes import Roots
 from hypersum.protocol.listing import Listed
@@ -48,6 +49,7 @@ class DayStatus(Struct, frozen=True):
     measured: int = 0  # So many receipts' bytes and services have been added up.
     measuring_waits_for: str = ""
     sign_off_mark: str = ""  # It changes with each sign-off and withdrawal, also if no taps are named.
+    retracting: bool = False  # Its newest snapshot still has files that have been retracted.
 
 
 class Found(Part, frozen=True):
@@ -62,6 +64,7 @@ class Found(Part, frozen=True):
     roots: Roots | None = None
     manifest: bytes = b""
     writers: dict[str, int] = field(default_factory=dict)  # Of the taps that have several.
+    table: Table | None = None
 
 
 class Goal(Struct, frozen=True):
@@ -72,9 +75,11 @@ class Goal(Struct, frozen=True):
     life: int | None = None  # No later life of the day reaches it.
     rebuilt: int = 0  # A rebuild must have made this version, or a later one.
     since: Witness | None = None  # When it was set. Its numbers mean nothing in another history.
+    retracts: bool = False  # The day must no longer be `retracting`.
 
     def is_reached(self, status: DayStatus) -> bool:
         covered = status.published >= self.cutoff and status.version >= self.version
+        covered &= not (self.retracts and status.retracting)
         return covered and status.rebuilt >= self.rebuilt and self.life in (None, status.life)
 
     def obstacle(self, status: DayStatus) -> str:
@@ -151,6 +156,20 @@ class Rebuild(MatrixChange[Goal], frozen=True):
     """Count the day's stored captures again, and publish the result as a new version."""
 
 
+class Retract(MatrixChange[Goal], frozen=True):
+    """Take some files out of a day. With `undo`, let retracted ones be sent again."""
+
+    files: tuple[Annotated[str, Meta(pattern="^([0-9a-f]{2})*-[0-9a-f]+$")], ...]  # The `id` of each.
+    undo: bool = False
+    dry_run: bool = False
+    equal_too: bool = False  # Even if another tap has been told that its file is equal to one of them.
+
+
+class ListRetracted(Call[list[Retracted]], frozen=True):
+    role = "read"
+    day: Day
+
+
 class Recount(Call[None], frozen=True):
     """Count one stored capture again where it lies. Corrupt unless it matches its receipt.
 
@@ -174,3 +193,5 @@ class Delete(Change[Deletion], frozen=True):
 
 class Salvage(MatrixChange[Salvaged], frozen=True):
     """Add up what is left of a day that has lost captures, without publishing it. Busy until then."""
+
+    receipts: int | None = None  # It waits only for the first so many, since live taps keep adding more.

@@ -12,6 +12,22 @@ from hypersum.protocol.api.calls import (
 )
 from hypersum.protocol.config import Settings
 
+# Of a node in a service of several disks. The catalog's holds no other data. Any other node has none.
+Role = Literal["", "disk", "catalog"]
+
+
+class Seat(Struct, frozen=True, array_like=True):
+    """How a node's folder is mounted."""
+
+    folder: str
+    below: int  # How many folders it lies below its mount point.
+    inner: str  # Its path within its file system, which a bind mount such as a container's volume hides.
+
+    def lacks_mount_of(self, old: "Seat") -> bool:
+        """Whether it is the same folder, without the mount. That leaves it deeper, and in another place."""
+        now, then = ((one.below, one.inner.rstrip("/").count("/")) for one in (self, old))
+        return self.folder == old.folder and self.inner != old.inner and now > then
+
 
 class Member(Struct, frozen=True):
     id: str
@@ -27,6 +43,9 @@ class Member(Struct, frozen=True):
     changed: int = 0  # The number of the cluster view that last changed it.
     machine: str = ""  # Nodes of one machine are lost together. The default is its address's host.
     enrolled_s: int = 0  # When its machine's own key was issued. With 0, it has the authority's key.
+    seat: Seat | None = None
+    role: Role = ""
+    volume: str = ""  # Its file system, if no other node of its service may share that.
 
     def __post_init__(self) -> None:
         if not self.machine:

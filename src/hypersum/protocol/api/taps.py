@@ -13,6 +13,7 @@ from hypersum.protocol.api.calls import (
     Name,
     R,
 )
+from hypersum.protocol.senders import Mark
 
 
 class _TapsDay(Change[R], frozen=True):
@@ -26,6 +27,7 @@ class _TapsDay(Change[R], frozen=True):
 
 MAKING_ROOM = "room is being made for it"
 UNCOMPARED = "no room is made for it until it has been compared with counted files, as by `hypersum send`"
+MAX_CHECKED_DAYS = 1000
 ASK_FOR_ROOM_S = 2.0  # How often a sender repeats that call.
 
 
@@ -34,6 +36,34 @@ class AskForRoom(Call[str], frozen=True):
 
     role = "tap"
     trial: bytes  # From the node that has read it: see `uploads.PutTrial`.
+
+
+_Word = Annotated[str, Meta(max_length=255)]
+_Count = Annotated[int, Meta(ge=0, le=2**63 - 1)]
+
+
+class Watcher(Struct, frozen=True):
+    """What a `send --watch` says of itself and of one tap."""
+
+    id: _Word
+    host: _Word
+    release: _Word
+    unsent_bytes: _Count  # In its folders, and not acknowledged.
+    gave_way_s: float = 0  # When it last removed, for lack of room, a file that it kept for the archive.
+    token_expires_s: float | None = None  # The cluster fills in these two.
+    heard_s: float = 0
+
+
+class CheckIn(Call[list[str]], frozen=True):
+    """Return those of some days that the home archive has whole, with every capture acknowledged so far.
+
+    The tap keeps files of those days, so they don't expire meanwhile.
+    """
+
+    role = "tap"
+    tap: Name
+    days: Annotated[tuple[Day, ...], Meta(max_length=MAX_CHECKED_DAYS)] = ()
+    watcher: Watcher | None = None
 
 
 class Tap(Struct, frozen=True):
@@ -46,6 +76,8 @@ class Tap(Struct, frozen=True):
     silence_set: bool = False  # So 0 is the operator's word too, which goes before an archive's.
     writers: int = 0  # How many files it writes at once. 0 if the operator has never said, which means one.
     set_s: float = 0  # When an operator last listed or retired it, unless that was before release 0.10.0.
+    mirror: bool | None = None  # Its packets count by what their tunnel carries. None if never said.
+    watchers: tuple[Watcher, ...] = ()  # Only in the reply to `ListTaps`.
 
     @property
     def is_set(self) -> bool:
@@ -56,14 +88,19 @@ class Tap(Struct, frozen=True):
         """Return the operator's word on it, with what a cluster has `heard` of it."""
         own = heard or Tap(self.name, False, 0)
         return replace(
-            self, last_heard_s=own.last_heard_s, newest_packet_s=own.newest_packet_s, live=own.live
+            self,
+            last_heard_s=own.last_heard_s,
+            newest_packet_s=own.newest_packet_s,
+            live=own.live,
+            watchers=(),
         )
 
     def over(self, earlier: "Tap") -> "Tap":
         """Return it with each setting of an earlier word that it says nothing of."""
         silence = earlier if self.given_silence_s is None else self
         writers = self.writers or earlier.writers
-        return replace(self, silence_s=silence.silence_s, silence_set=silence.silence_set, writers=writers)
+        own = replace(self, writers=writers, mirror=earlier.mirror if self.mirror is None else self.mirror)
+        return replace(own, silence_s=silence.silence_s, silence_set=silence.silence_set)
 
     @property
     def given_silence_s(self) -> int | None:
@@ -91,6 +128,7 @@ class SignOff(_TapsDay[None], frozen=True):
     resent: int | None = None  # It is refused if the day's deletions took more of the tap's files than this.
     resent_packets: int | None = None  # Or if their lengths sum to more than this,
     resent_digest: int | None = None  # unless this shows that just those files are back.
+    sender: Mark = ""  # Its sender's earlier uploads are over: see `protocol/senders.py`.
 
 
 class WithdrawSignOff(_TapsDay[None], frozen=True):
@@ -108,6 +146,7 @@ class SetTap(Change[None], frozen=True):
     others: Annotated[tuple[Name, ...], Meta(max_length=1000)] = ()
     silence_s: Annotated[int, Meta(ge=0, le=86400)] | None = None  # None leaves each tap's as it is.
     writers: Annotated[int, Meta(ge=1, le=MAX_WRITERS)] | None = None  # The same.
+    mirror: bool | None = None  # The same.
 
     @property
     def subject(self) -> tuple[str, ...]:

@@ -1,5 +1,6 @@
 """What a look at a tap's disk finds, as plain values. Nothing here touches a disk."""
 
+import hashlib
 import os
 from pathlib import Path
 from typing import NamedTuple
@@ -107,3 +108,8 @@ def forms_of(head: str) -> list[str]:
 def may_be_one(head: str, other: str) -> bool:
     """Return whether two heads can be one capture's. An empty one is unknown."""
     return head.startswith(other) or other.startswith(head)
+
+
+def digest_of(value: object) -> str:
+    """Return a short name for a value."""
+    return hashlib.sha256(repr(value).encode()).hexdigest()[:16]

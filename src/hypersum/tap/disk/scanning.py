@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from heapq import nlargest
+from io import FileIO
 from itertools import islice
 from pathlib import Path
 from typing import NamedTuple
@@ -71,7 +72,7 @@ class Scanner:
 
     def scan(self, *, is_thorough: bool = False) -> Scan:
         """Look once. A thorough scan trusts nothing from earlier ones."""
-        leasing = dict[Path, bool]()
+        leasing = dict[str, bool]()
         for path in list(islice(self._resting, None if is_thorough else CHECKED_FILES)):
             self._resting[path] = stamp = self._resting.pop(path)
             if stamp_of(path) != stamp or (is_thorough and _may_be_open(path, leasing)):
@@ -120,10 +121,10 @@ class Scanner:
         return any(stamp_of(folder) != listing.stamp for folder, listing in latest)
 
 
-def _may_be_open(path: Path, leasing: dict[Path, bool]) -> bool:
+def _may_be_open(path: Path, leasing: dict[str, bool]) -> bool:
     """`leasing` has whether a lease tells in each folder, since finding that out costs ten times as much."""
-    with suppress(OSError), path.open("rb", buffering=0) as file:
-        if (folder := path.parent) not in leasing:
+    with suppress(OSError), FileIO(path) as file:
+        if (folder := str(path).rpartition("/")[0]) not in leasing:
             leasing[folder] = has_any_writer(file.fileno()) is not None
         return not leasing[folder] or is_refused_a_lease(file.fileno()) is not False
     return True

@@ -1,0 +1,86 @@
+"""Takes an operator's retraction into a catalog, for a folder and for a cluster alike."""
+
+import logging
+from collections.abc import Collection, Mapping
+
+from msgspec.structs import replace
+
+from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
+from hypersum.plan.day import Day
+from hypersum.plan.ledger import Ledger
+from hypersum.plan.receipt import Receipt
+from hypersum.plan.retracted import Retracted
+from hypersum.plan.retraction import NAMED_FILES, files_of, indexes_of, require_separable, without
+from hypersum.store.index import DayIndex
+from hypersum.work.site import Site
+
+log = logging.getLogger(__name__)
+
+
+def checked(
+    index: DayIndex, name: str, ledger: Ledger, ids: Collection[str], *, equal_too: bool
+) -> list[Retracted]:
+    """Return the day's files with these ids, or raise if they can't be retracted."""
+    day, wanted, standing = index.day(name), set(ids), index.retractions.standing(name)
+    if day.off_site:
+        raise NotFound(day.off_site_text)
+    files = list(files_of(ledger, wanted))
+    if wanted.difference(file.id for file in (*files, *standing)):
+        raise NotFound(f"the files of {name} have changed since they were listed: run this again")
+    if not files:
+        return []
+    # A retraction that was called off still stands, and goes with the next.
+    require_separable(day, ledger, going := [*files, *standing])
+    if not equal_too:
+        _require_no_equals(index, day, {at: ledger.receipts[at] for at in indexes_of(ledger, going)})
+    return files
+
+
+def _require_no_equals(index: DayIndex, day: Day, going: Mapping[int, Receipt]) -> None:
+    """Raise unless it is known that no other tap was acknowledged for one of these receipts, by index."""
+    if resting := index.equals.resting_on(day.day, going.values()):
+        names = sorted({f"{one.tap}/{one.name}" for one in resting})
+        raise HypersumError(
+            f"{day.day} would also lose {', '.join(names[:NAMED_FILES])}, which was acknowledged as equal to "
+            "what would be retracted, so its own tap may have removed it. If it is to count, keep a copy to "
+            "send afterwards, as with `hypersum packets`. Then add --equal-too"
+        )
+    for at, receipt in sorted(going.items()):
+        is_taken_back = day.taken_from and at < day.taken_cutoff
+        if is_taken_back or any(hour.span is None for hour in receipt.segment.census.hours):
+            source = "an archive" if is_taken_back else "a release before 0.10.0"
+            raise HypersumError(
+                f"{day.day} has {receipt.tap}/{receipt.name} from {source}, which doesn't record whether "
+                "another tap has sent the same file, and then removed it. That would go too. "
+                "If there is none, or you have a copy to send afterwards, add --equal-too"
+            )
+
+
+def owing(day: Day, now_s: float) -> Day:
+    """Return a day that is to be added up without its retracted files. An open one stays unpublished."""
+    if day.publication:  # If its captures have expired, it is sifted instead.
+        day = replace(day.request(now_s), rebuild=day.last_version + 1, called_off="")
+    return replace(day, retracting=True, draft=None, step=0)
+
+
+async def ledger_to_add(index: DayIndex, site: Site, day: Day) -> Ledger:
+    """Return the receipts that a round of the day adds. If it is `retracting`, some are void."""
+    ledger, files = await index.ledger(day.day), index.retractions.standing(day.day)
+    return await site.compute(lambda: without(ledger, files)) if day.retracting else ledger
+
+
+async def owe_after_restore(index: DayIndex, now_s: float) -> None:
+    """Have each day let go of the files that another history has retracted."""
+    for name in sorted(index.retractions.days):
+        if not ((files := index.retractions.standing(name)) and index.day(name).receipts):
+            continue
+        try:
+            if indexes_of(ledger := await index.ledger(name), files):
+                require_separable(index.day(name), ledger, files)
+                index.put(owing(index.day(name), now_s))
+        except (Unavailable, NotFound, Corrupt):  # Its receipts can't be read now.
+            if index.day(name).keeps_all:
+                index.put(owing(index.day(name), now_s))
+        except HypersumError as error:
+            log.error("%s has a retracted file again: %s", name, error)
+            index.put(replace(index.day(name), doubtful=True))

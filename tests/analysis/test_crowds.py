@@ -1,0 +1,145 @@
+"""A crowd's wide questions stand still during a close, in every role, and their work isn't repeated."""
+
+import asyncio
+import threading
+from concurrent.futures import Future
+from contextlib import nullcontext
+from itertools import count
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from hypersum.analysis.jobs import scan_slices, sweep, teams
+from hypersum.analysis.jobs.reductions import Tally
+from hypersum.analysis.jobs.scan import Recipe, Scan
+from hypersum.analysis.jobs.scanning import Scans
+from hypersum.analysis.query.stats import stats
+from hypersum.analysis.reader.sites import Here
+from hypersum.matrix.keys import Section
+from hypersum.matrix.tile import encode
+from hypersum.plan.stored import Ref
+from hypersum.server import jobs
+from tests.analysis.stores import ipv4_cells
+from tests.support.analysis.fleet import DAY, Fleet, opened
+from tests.support.kept.jobs import QUERY, node_with
+
+OTHER = "f" * 16
+
+
+@pytest.mark.parametrize("wait", ["pause", "stand_back"])
+def test_a_job_beside_another_reader_s_waits_for_as_long_as_the_cluster_stands_back(monkeypatch, wait):
+    looks, release, ended = threading.Semaphore(0), threading.Event(), threading.Semaphore(0)
+    monkeypatch.setattr(jobs, "CLOSE_S", 0)
+    monkeypatch.setattr(jobs, "sleep", lambda _: (looks.release(), release.wait(0.01)))
+
+    def run(job, site):
+        if not job:
+            return release.wait(60)
+        try:
+            return getattr(site, wait)()
+        finally:
+            ended.release()
+
+    async def begin_to_wait(runner):
+        job = asyncio.ensure_future(runner.run(QUERY, b"wide"))
+        while looks.acquire(blocking=False):
+            pass
+        for _ in range(3):
+            assert await asyncio.to_thread(looks.acquire, timeout=20)
+        assert not job.done()
+        return job
+
+    async def scenario():
+        runner = jobs.Jobs(node := node_with(run))
+        node.storage.follower.stands_back = True
+        await runner.run(QUERY, b"a lone question")
+        assert ended.acquire(blocking=False) and not looks.acquire(blocking=False)
+        other = asyncio.ensure_future(runner.run(OTHER, b""))
+        (await begin_to_wait(runner)).cancel()
+        assert await asyncio.to_thread(ended.acquire, timeout=20)  # Its reader has gone.
+        job = await begin_to_wait(runner)
+        node.storage.follower.stands_back = False
+        await job
+        release.set()
+        await other
+
+    try:
+        asyncio.run(scenario())
+    finally:
+        release.set()
+
+
+def test_a_scan_that_has_begun_looks_for_a_close_before_it_computes(monkeypatch):
+    calls = []
+    monkeypatch.setattr(scan_slices.ScanSlices, "layers", lambda _: calls.append("compute") or [])
+    site = SimpleNamespace(
+        turn=lambda _: nullcontext(),
+        pause=lambda: calls.append("pause"),
+        slices=lambda _: calls.append("fetch") or [encode([])],
+        stand_back=lambda: calls.append("stand back"),
+    )
+    Scans(Recipe(Section.SRC4, Tally()), (Scan(((b"\x01", b"\x02"),), ((Ref("a", (), 0, 0),),)),)).run(site)
+    assert calls == ["pause", "fetch", "stand back", "compute"]
+
+
+@pytest.mark.parametrize(
+    ("is_crowded", "close_s", "work_s", "nodes"),
+    [(False, 30, 0, "ac"), (False, 0, 5, "abc"), (True, 0, 5, "ac"), (True, 0, 11, "abc")],
+)
+def test_a_job_is_not_late_for_a_close_or_for_its_turn(monkeypatch, is_crowded, close_s, work_s, nodes):
+    clock, asked, looks = SimpleNamespace(s=0), {}, count()
+    monkeypatch.setattr(teams, "monotonic", lambda: clock.s)
+    monkeypatch.setattr(teams, "_LOOK_S", 0)
+
+    def start(node, job, _):
+        asked[node] = future = Future()
+        if node == "c":
+            future.set_result(job)
+        return future
+
+    def stand_back():
+        look = next(looks)
+        assert bool(asked) == bool(look)  # Nothing is started before the first.
+        clock.s += close_s * (look == 1)
+        if look == 5:
+            asked["a"].set_result(1)
+
+    def repeat_late(attempts, repeat=teams._Attempts._repeat_late):
+        clock.s = close_s + work_s
+        repeat(attempts)
+
+    monkeypatch.setattr(teams._Attempts, "_repeat_late", repeat_late)
+    site = SimpleNamespace(me="a", start=start, stand_back=stand_back, is_crowded=is_crowded)
+    assert teams.run_errands(site, [teams.Errand(1, [*"ab"]), teams.Errand(2, ["c"])], is_wide=True) == [1, 2]
+    assert sorted(asked) == [*nodes]
+
+
+@pytest.fixture
+def fleet():
+    (fleet := Fleet(16, 500)).publish(DAY, {0: [ipv4_cells(np.arange(8000), 5, 1)]})
+    return fleet
+
+
+def test_only_a_wide_question_s_leads_wait_before_they_plan(fleet, monkeypatch):
+    own, plans, plan_scans = threading.local(), [], sweep.plan_scans
+    monkeypatch.setattr(Here, "stand_back", lambda _: setattr(own, "waited", True))
+    monkeypatch.setattr(
+        sweep, "read_lists", lambda *all_, read=sweep.read_lists: (read(*all_), vars(own).clear())[0]
+    )
+    monkeypatch.setattr(sweep, "plan_scans", lambda *all_: plans.append(bool(vars(own))) or plan_scans(*all_))
+    stats(opened(fleet, exclude=["0.0.0.5"]))
+    assert set(plans) == {True}
+    plans.clear()
+    list(opened(fleet, src=["0.0.0.5"]).cells())
+    assert set(plans) == {False}
+
+
+def test_a_crowd_s_questions_have_different_leads_at_one_root(fleet, monkeypatch):
+    def leads(excluded):
+        fleet.links.clear()
+        stats(opened(fleet, exclude=[f"9.0.0.{excluded}"]))
+        return frozenset(node for node, _ in fleet.links)
+
+    monkeypatch.setattr(Here, "is_crowded", True)
+    assert len(set(map(leads, range(12)))) > 1

@@ -1,0 +1,165 @@
+"""A folder that lacks its mount never serves, whatever lies in it."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from hypersum.errors import HypersumError
+from hypersum.node.label import declare_new
+from hypersum.node.seat import seat_of
+from hypersum.protocol import api
+from hypersum.protocol.api.nodes import Seat
+from tests.placement.disks import until_exact
+from tests.placement.site import day_after, run
+from tests.simulation.loop import Process
+from tests.simulation.network import CATALOG, Records
+
+MOUNTED, BARE = Seat("/mnt/disk", 0, "/"), Seat("/mnt/disk", 2, "/mnt/disk")
+HIDDEN = {
+    "a word": lambda _, bare: declare_new(bare),
+    "an older copy": shutil.copytree,
+    "nothing": lambda _, bare: bare.mkdir(),
+}
+RENAMED = {"id": "new", "address": "new:1"}
+
+
+def hide(machine, what):
+    HIDDEN[what](machine.folder, machine.folder.with_suffix(".other"))
+
+
+def remount(machine, seat):
+    """Exchange the disk with what lies under its mount point."""
+    aside = machine.folder.rename(machine.folder.with_suffix(".aside"))
+    (other := machine.folder.with_suffix(".other")).rename(machine.folder)
+    aside.rename(other)
+    machine.seat = seat
+
+
+async def reboot(site, machines, seat, **changes):
+    site.stop(*machines)
+    for machine in machines:
+        remount(machine, seat)
+        vars(machine).update(changes)
+        site.boot(machine)
+    await asyncio.sleep(15)
+
+
+@pytest.mark.parametrize("hidden", HIDDEN)
+@pytest.mark.parametrize("changes", [{}, RENAMED], ids=["same", "new id and address"])
+def test_it_takes_nothing_until_its_disk_is_mounted(tmp_path, caplog, hidden, changes):
+    async def scenario(site):
+        *_, machine = await site.found("aaaa", seat=MOUNTED)
+        await site.fill([-3])
+        hide(machine, hidden)
+        await site.fill([-2])
+        await reboot(site, [machine], BARE, **changes)
+        held, status = machine.blobs(), await site.ask(api.NODES_ONLY)
+        assert status.empty_disks == ("3",) and status.roster.down == {"3"}
+        assert "lacks the mount that node 3 had" in caplog.text
+        await site.fill([-1], sizes=[20])
+        assert machine.blobs() == held and not machine.host.node.follower.heartbeat
+        await reboot(site, [machine], MOUNTED)
+        assert not (await site.ask(api.NODES_ONLY)).empty_disks
+        await until_exact(site, counts=None)
+
+    run(scenario, tmp_path, give_up_node_s=1000)
+
+
+def test_a_node_needs_no_mount_beside_running_ones_nor_in_another_folder(tmp_path):
+    async def scenario(site):
+        *_, moved = await site.found("aaaa", seat=MOUNTED)
+        [added] = await site.add("a", seat=BARE)
+        site.stop(moved, added)
+        await asyncio.sleep(10)
+        await site.start(added)  # A known node is compared only with its own past.
+        moved.seat = Seat("/srv/data", 2, "/srv/data")
+        await site.start(moved)
+        assert not (await site.ask(api.NODES_ONLY)).roster.down
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize("hidden", ["a word", "an older copy"])
+def test_control_nodes_do_not_admit_themselves(tmp_path, caplog, hidden):
+    async def scenario(site):
+        control = (await site.found("aaaa", seat=MOUNTED))[:3]
+        for machine in control:
+            hide(machine, hidden)
+        await reboot(site, control, BARE)
+        assert not any(machine.host.node.election.coordinator for machine in control)
+        assert all(f"lacks the mount that node {machine.id} had" in caplog.text for machine in control)
+        await reboot(site, control[:2], MOUNTED)
+        assert (await site.ask(api.NODES_ONLY)).empty_disks == ("2",)
+
+    run(scenario, tmp_path)
+
+
+def test_a_restore_waits_for_the_mount(tmp_path):
+    async def scenario(site):
+        machines = await site.found("aaaaa", seat=MOUNTED)
+        await site.fill([-1])
+        hide(bare := machines[0], "a word")
+        site.stop(*machines)
+        vars(site.stored).update(vars(Records(Process(CATALOG))))
+        remount(bare, BARE)
+        await site.start(*machines)
+        with pytest.raises(HypersumError, match="lacks the mount that node 0 had"):
+            await site.ask(api.Restore(without=5))
+        await reboot(site, [bare], MOUNTED)
+        assert [(day.day, day.doubtful) for day in await site.ask(api.Restore())] == [(day_after(-1), False)]
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("mounted", "bare"),
+    [
+        (["/ {}"], []),
+        (["/ {}/.."], []),
+        (["/a/b/c/d/e/f/g/h/i {}"], []),
+        (["/ {}"], ["/mnt/disk {}"]),
+        (["/mnt/disk {}", "/ {}"], ["/mnt/disk {}"]),
+    ],
+    ids=["its own", "its parent's", "a bind mount", "a container's volume", "over another"],
+)
+def test_a_folder_lies_deeper_without_its_mount(tmp_path, mounted, bare):
+    folder = tmp_path / "a disk" / "data"
+
+    def seat(mounts):
+        point = str(folder).replace(" ", r"\040")
+        lines = (f"1 1 0:1 {one.format(point)} rw\n".replace("/data/..", "") for one in ["/ /", *mounts])
+        (table := tmp_path / "mountinfo").write_text("".join(lines))
+        return seat_of(folder, table)
+
+    assert seat(bare).lacks_mount_of(seat(mounted)) and not seat(mounted).lacks_mount_of(seat(bare))
+    # systemd binds a service's folder onto itself, and a start without systemd does not.
+    assert not seat([]).lacks_mount_of(seat(["{0} {0}"]))
+
+
+@pytest.mark.parametrize("has_served", [False, True])
+def test_two_disks_of_a_service_never_serve_from_one_file_system(tmp_path, has_served):
+    async def up(site):
+        status = await site.ask(api.NODES_ONLY)
+        return {m.id for m in status.roster.members} - {*status.roster.down, *"012"}, status.empty_disks
+
+    async def scenario(site):
+        await site.found("aaa")
+        first, second = site.machine("a", own_volume="one"), site.machine("a", own_volume="two")
+        await site.start(first, *[second] * has_served)
+        site.stop(*[second] * has_served)
+        second.own_volume = "one"
+        site.boot(second)
+        await asyncio.sleep(15)
+        assert await up(site) == ({"3"}, ("4",))
+        site.stop(second)
+        second.own_volume = "two"
+        await site.start(second)
+        assert await up(site) == ({"3", "4"}, ())
+        site.stop(*site.machines)
+        first.own_volume, second.own_volume = "two", "one"
+        await site.start(*site.machines)
+        await asyncio.sleep(15)
+        assert await up(site) == ({"3", "4"}, ())
+
+    run(scenario, tmp_path)

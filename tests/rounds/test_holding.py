@@ -1,0 +1,56 @@
+"""While rounds are far behind, new shards wait on every node, and not only on those that have a task."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+
+from hypersum.control.rounds import priority
+from hypersum.control.rounds.runner import Runner
+from hypersum.protocol.config import Settings
+from hypersum.protocol.uploads import AwaitReady
+from tests.simulation.captures import file_of
+from tests.simulation.loop import simulate
+from tests.simulation.whole_nodes import Cluster
+
+ZONES, TILE_CELLS = "abcabc", 10
+
+
+@pytest.mark.parametrize(
+    ("tiles", "ready_if_idle", "ready_if_busy"),
+    [(1, 6, 6), (priority.STEP_TILES, 6, 6), (priority.OWED_STEPS * priority.STEP_TILES, 0, 0)],
+)
+def test_shards_give_way_by_how_much_adding_is_owed(tiles, ready_if_idle, ready_if_busy):
+    async def scenario():
+        file = file_of(0, start_s=0, packets=tiles * TILE_CELLS * len(ZONES))
+        await (cluster := Cluster([file], ZONES, Settings(tile_cells=TILE_CELLS))).start_all()
+        began, may_end = asyncio.Event(), asyncio.Event()
+
+        async def run(*given, real=Runner.run):
+            began.set()
+            await may_end.wait()
+            await real(*given)
+
+        async def ready(own_load):
+            async def ask(host):
+                with patch.object(host.node.counting, "load", lambda: own_load):
+                    call = host.handlers[AwaitReady](AwaitReady(wait=True))
+                    return bool((await asyncio.wait([task := host.process.spawn(call)], timeout=1))[0]), task
+
+            answers = await asyncio.gather(*map(ask, map(cluster.host, cluster.members)))
+            for _, task in answers:
+                task.cancel()
+            return sum(is_ready for is_ready, _ in answers)
+
+        with patch.object(Runner, "run", run):
+            await cluster.send(file)
+            await began.wait()
+            await asyncio.sleep(1)
+            assert [await ready(0), await ready(1)] == [ready_if_idle, ready_if_busy]
+            await asyncio.sleep(priority.STOPPED_S)
+            assert await ready(0) == len(ZONES)  # A round that is stuck stops no upload for long.
+            may_end.set()
+            await asyncio.sleep(10)
+            assert await ready(1) == len(ZONES) and not cluster.judge.broken
+
+    simulate(scenario(), 0)

@@ -1,0 +1,255 @@
+"""A retraction outlasts crashes, and stands in a restore whichever history has it."""
+
+import asyncio
+import random
+from unittest.mock import patch
+
+import pytest
+
+from hypersum.control.rounds.runner import Runner
+from hypersum.control.rounds.sifter import sift_day
+from hypersum.control.rounds.tabler import MOST_STILL_S
+from hypersum.errors import Busy, Copy, HypersumError
+from hypersum.plan.ledger import Ledger
+from hypersum.plan.receipt import VOID
+from hypersum.plan.retraction import files_of
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
+from tests.simulation.captures import File, file_of, spliced
+from tests.simulation.judge import now_s
+from tests.simulation.loop import DAY, simulate
+from tests.simulation.restores import Restored, RestoreJudge
+from tests.support.simulation.days import is_sound
+from tests.support.simulation.restores import FILES, publish, restored
+from tests.support.simulation.side_histories import LONG, Fork, packets
+
+WRONG, FORK = LONG, spliced(LONG, 150, file_of(31, start_s=0, packets=200, cells=5))
+MISNAMED = File("another", WRONG.packets)
+
+
+class RetractionJudge(RestoreJudge):
+    """The wrong file alone may leave the day. All snapshots must still be just their files' cells."""
+
+    def files_of(self, receipts):
+        return super().files_of(one for one in receipts if one is not VOID)
+
+    def _check_receipts(self, name, had):
+        pairs = zip(had, self.receipts(name), strict=False)
+        is_same = all(old.name == new.name or (old.name, new) == (WRONG.name, VOID) for old, new in pairs)
+        self.require(is_same and len(had) <= len(self.receipts(name)), "P1", f"{name} has lost receipts")
+
+    def lacking(self, name, files):
+        return [file for file in super().lacking(name, files) if file.name != WRONG.name]
+
+    def on_refusal(self, file, error):
+        self.require(file is WRONG and isinstance(error, Copy), "P2", error)
+
+
+async def started(zones="abca"):
+    settings = Settings(audit_every_s=1, give_up_node_s=10**6)
+    cluster = Restored([*FILES, WRONG, FORK], zones, settings, piece_bytes=1024, judge=RetractionJudge)
+    await cluster.start_all()
+    return cluster
+
+
+async def ask_to_retract(cluster):
+    ledger = Ledger(one.record for one in await cluster.ask(api.ListReceipts(DAY)))
+    return await cluster.ask(api.Retract(DAY, tuple(f.id for f in files_of(ledger) if f.name == WRONG.name)))
+
+
+async def reach(cluster, goal):
+    async with asyncio.timeout(120):
+        while not goal.is_reached(status := await cluster.ask(api.GetDay(DAY, goal))):
+            pass
+    return status
+
+
+@pytest.mark.parametrize("is_published", [False, True], ids=["open", "published"])
+@pytest.mark.parametrize("seed", range(4))
+def test_it_ends_though_coordinators_die_and_files_keep_coming(seed, is_published):
+    async def scenario():
+        cluster = await started()
+        await publish(cluster, [WRONG, FORK, FILES[0]], *[DAY] * is_published)
+        goal = await ask_to_retract(cluster)
+        sending = asyncio.gather(*(cluster.send(file, random.uniform(0, 3)) for file in (WRONG, *FILES[1:4])))
+        for _ in range(2):
+            await asyncio.sleep(10 ** random.uniform(-3, 0))
+            await cluster.crash(await cluster.coordinator(), 3)
+        assert bool((await reach(cluster, goal)).version) == is_published
+        assert WRONG not in cluster.judge.covered(DAY) and isinstance((await sending)[0], Copy)
+        await is_sound(cluster, len(FORK.packets) + 20)
+        assert not cluster.judge.broken
+
+    simulate(scenario(), seed)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_tap_goes_by_the_table_though_nodes_die_and_late_files_come(seed):
+    async def scenario():
+        cluster = await started()
+        others = [file for file in FILES if file.tap != WRONG.tap]
+        await publish(cluster, [WRONG, others[0]], DAY)
+        await cluster.ask(api.Delete(DAY, captures_only=True))
+        goal = await ask_to_retract(cluster)
+        sending = asyncio.ensure_future(cluster.send(others[1], random.uniform(0, 1)))
+        for member in await cluster.coordinator(), random.choice(cluster.members):
+            await asyncio.sleep(10 ** random.uniform(-3, -1))
+            await cluster.crash(member, 3)
+        await reach(cluster, goal)
+        await sending
+        await is_sound(cluster, 10)
+        assert cluster.judge.day(DAY).newest.is_whole and not cluster.judge.broken
+
+    simulate(scenario(), seed)
+
+
+def test_no_file_is_acknowledged_for_packets_that_are_about_to_go():
+    async def scenario():
+        cluster = await started()
+        await publish(cluster, [WRONG, FILES[0]], DAY)
+        with patch.object(Runner, "run", side_effect=Busy("held up")):
+            await ask_to_retract(cluster)
+            sending = asyncio.ensure_future(cluster.send(MISNAMED))
+            await asyncio.sleep(20)
+            assert not sending.done()
+        cluster.judge.on_ack = lambda *_: None  # It goes by names.
+        assert (await sending).new_packets == 300 and await packets(cluster) == 305
+
+    simulate(scenario(), 0)
+
+
+def test_it_frees_a_day_that_waits_for_a_lost_capture():
+    async def scenario():
+        cluster = await started()
+        with patch.object(Runner, "run", side_effect=Busy("held up")):
+            await publish(cluster, [WRONG, FILES[0]])
+            cluster.lose_everywhere(cluster.judge.receipts(DAY)[0].segment.upload)
+        goal = await cluster.ask(api.Publish(DAY))
+        await asyncio.sleep(30)
+        assert "no copy can be reached" in (await cluster.ask(api.GetDay(DAY))).waiting_for
+        await ask_to_retract(cluster)
+        await reach(cluster, goal)
+        await is_sound(cluster, 5)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("has_ended", [False, True], ids=["under way", "ended"])
+@pytest.mark.parametrize("old", ["nothing", "a backup", "an old catalog"])
+@pytest.mark.parametrize("has_expired", [False, True], ids=["kept", "expired"])
+def test_it_outlasts_the_loss_of_the_catalog(old, has_ended, has_expired):
+    async def scenario():
+        cluster = await started()
+        await publish(cluster, [WRONG, FILES[0]], DAY)
+        if has_expired:
+            await cluster.ask(api.Delete(DAY, captures_only=True))
+        backup = await cluster.ask(api.Backup()) if old == "a backup" else None
+        left = dict(cluster.stored.sealed) if old == "an old catalog" else {}
+        goal = await ask_to_retract(cluster)
+        if has_ended:
+            await reach(cluster, goal)
+            await asyncio.sleep(30)
+        await cluster.lose_the_catalog(left)
+        await restored(cluster, backup)
+        await asyncio.sleep(20)
+        assert cluster.judge.covered(DAY) == [FILES[0]] and isinstance(await cluster.send(WRONG), Copy)
+        await is_sound(cluster, 5)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("is_shared", [False, True], ids=["each took it", "both had it"])
+@pytest.mark.parametrize("retracts", ["true", "side"])
+def test_it_stands_though_another_history_has_kept_the_file(retracts, is_shared):
+    async def scenario():
+        cluster = await started("abc" * 3)
+        cluster.judge.require, fork = lambda *_: None, Fork(cluster)  # It knows of only one history.
+        await fork.true_history([WRONG] * is_shared)
+        for name, file in ("true", FILES[0]), ("side", FILES[1]):
+            await publish(cluster, [WRONG, file], DAY)
+            if name == retracts:
+                await reach(cluster, await ask_to_retract(cluster))
+            if name == "true":
+                await fork.side_history()
+        await fork.restore()
+        await asyncio.sleep(20)
+        assert await packets(cluster) == 10 and isinstance(await cluster.send(WRONG), Copy)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("retracts", ["true", "side"])
+def test_a_sifting_stands_though_another_history_has_added_to_the_day(retracts):
+    async def scenario():
+        cluster = await started("abc" * 3)
+        cluster.judge.require, fork = lambda *_: None, Fork(cluster)
+        await fork.true_history([WRONG, FILES[0]], api.Delete(DAY, captures_only=True))
+        for name in "true", "side":
+            if name == retracts:
+                await reach(cluster, await ask_to_retract(cluster))
+            else:
+                await publish(cluster, [FILES[1]], DAY)
+            await asyncio.sleep(10)
+            if name == "true":
+                await fork.side_history()
+        await fork.restore()
+        await asyncio.sleep(30)
+        assert await packets(cluster) == 10 and isinstance(await cluster.send(WRONG), Copy)
+
+    simulate(scenario(), 0)
+
+
+def test_a_file_that_is_not_there_is_refused():
+    async def scenario():
+        cluster = await started()
+        await publish(cluster, [WRONG], DAY)
+        with pytest.raises(HypersumError, match="have changed"):
+            await cluster.ask(api.Retract(DAY, ("00-00",)))
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("words", [("RU", "R"), ("RUR", "RU"), ("R", "RU"), ("RU", "")], ids="-".join)
+def test_the_latest_word_stands_however_many_each_history_has_had(words):
+    """`R` retracts the file, and `U` undoes that and sends it again. The side history is the later."""
+
+    async def say(cluster, word):
+        if word == "R":
+            return await reach(cluster, await ask_to_retract(cluster))
+        ids = tuple(file.id for file in await cluster.ask(api.ListRetracted(DAY)))
+        await cluster.ask(api.Retract(DAY, ids, undo=True))
+        await publish(cluster, [WRONG], DAY)
+
+    async def scenario():
+        cluster = await started("abc" * 3)
+        cluster.judge.require, fork = lambda *_: None, Fork(cluster)
+        await fork.true_history()
+        for own, file, then in zip(words, FILES, (fork.side_history, fork.restore), strict=False):
+            await publish(cluster, [WRONG, file], DAY)
+            for word in own:
+                await say(cluster, word)
+            await then()
+        await asyncio.sleep(20)
+        is_retracted = "".join(words).endswith("R")
+        assert await packets(cluster) == 10 + 300 * (not is_retracted)
+        assert isinstance(await cluster.send(WRONG), Copy) == is_retracted
+
+    simulate(scenario(), 0)
+
+
+def test_a_sifting_does_not_stand_still_for_itself():
+    async def after_a_heartbeat(*given):
+        await asyncio.sleep(3)
+        return await sift_day(*given)
+
+    async def scenario():
+        cluster = await started()
+        await publish(cluster, [WRONG, FILES[0]], DAY)
+        await cluster.ask(api.Delete(DAY, captures_only=True))
+        began_s = now_s()
+        with patch("hypersum.control.rounds.runner.sift_day", after_a_heartbeat):
+            await reach(cluster, await ask_to_retract(cluster))
+        assert now_s() - began_s < MOST_STILL_S / 4  # On the simulated clock.
+        await is_sound(cluster, 5)
+
+    simulate(scenario(), 0)
