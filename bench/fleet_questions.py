@@ -147,7 +147,7 @@ class Endings(list):
 
     put = list.append
 
-    def get(self, timeout):
+    def get_nowait(self):
         self.remove(first := min(self, key=lambda future: future.ended_s))
         return first
 

@@ -12,6 +12,7 @@ from typing import Annotated, Any, ClassVar, NamedTuple, TypeVar
 from msgspec import Meta
 
 from hypersum.analysis.jobs.job import Job
+from hypersum.client.net.threads import next_within
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.plan.manifest import Part
 from hypersum.plan.stored import Ref
@@ -107,7 +108,7 @@ class _Attempts:
             self._start_waiting()
             while len(self._results) < len(self._errands) and not (until_failure and self._has_failed):
                 try:
-                    self._take(self._ended.get(timeout=_LOOK_S))
+                    self._take(next_within(self._ended, _LOOK_S))
                 except Empty:
                     self._repeat_late()
                 self._stand_back()
