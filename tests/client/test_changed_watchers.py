@@ -466,7 +466,7 @@ def test_a_watcher_touches_no_other_taps_folder_since_that_may_hang(site, monkey
 @pytest.mark.parametrize("restarts", [False, True])
 def test_the_roots_of_two_file_servers_are_two_folders(site, monkeypatch, restarts):
     numbers_of, roots = mounts.numbers_of, (site.folder / "east", site.folder / "west")
-    monkeypatch.setattr(os, "statvfs", lambda _: SimpleNamespace(f_fsid=0))
+    monkeypatch.setattr(os, "statvfs", lambda _: SimpleNamespace(f_fsid=0, f_blocks=0))
     monkeypatch.setattr(mounts, "numbers_of", lambda path: "0:1" if path in roots else numbers_of(path))
     site.watch("east")
     with west_with_an_open_file(site):

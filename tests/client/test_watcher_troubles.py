@@ -294,7 +294,7 @@ def test_another_disk_with_the_same_inode_at_its_top_holds_the_days_of_the_first
     tap.add("a.pcap", pcap(MONDAY))
     tap.wait()
     with monkeypatch.context() as patch:
-        other = SimpleNamespace(f_fsid=os.statvfs(tap.folder).f_fsid + 1)
+        other = SimpleNamespace(f_fsid=os.statvfs(tap.folder).f_fsid + 1, f_blocks=0)
         patch.setattr(os, "statvfs", lambda _: other)
         tap.restart()
         tap.wait(1000)

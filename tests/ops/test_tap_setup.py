@@ -5,7 +5,6 @@ import json
 import os
 import re
 import shlex
-import shutil
 import signal
 import socket
 import struct
@@ -26,15 +25,11 @@ from hypersum.errors import HypersumError
 from hypersum.protocol.config import ClientConfig, to_toml
 from tests.client.commands import wait_for
 from tests.faults.captures import FILE_HEADER
+from tests.support.machines import Machine, needs
 
 PROGRAM = str(Path(sys.executable).with_name("hypersum"))
 AWKWARD = """-we st %H "q" $HOME ${X} \\n;'é\\"""
 SITE, TAP, STRANGER, PORT = "192.0.2.1", "192.0.2.9", "192.0.2.77", 7410
-
-
-def needs(*programs):
-    missing = [program for program in programs if not shutil.which(program)]
-    return pytest.mark.skipif(bool(missing), reason=f"not installed: {missing}")
 
 
 def as_systemd_reads(*units):
@@ -99,6 +94,7 @@ def test_a_node_s_unit_waits_for_its_disk_and_finds_a_program_under_an_awkward_p
         ((), {}, ["7410", "7411"]),
         (("--port", 7500), {}, ["7410", "7411", "7500"]),
         ((), {"proxy": "door:8888"}, ["8888"]),
+        ((), {"proxy": "http://door:8888/"}, ["8888"]),
         ((), {"proxy": ("door:8888", "[::1]:3128")}, ["3128", "8888"]),
     ],
 )
@@ -162,36 +158,6 @@ def test_two_runs_name_their_files_apart_even_within_one_second():
     runs = recorder.tcpdump([TAP]), recorder.tcpdump([TAP])
     names = {time.strftime(words[words.index("-w") + 1], time.gmtime(86400)) for words in runs}
     assert [name[:-17] for name in names] == ["/spool/100%d/eth0-19700102T000000Z-"] * 2
-
-
-class Machine:
-    """A network and a /run of its own. Its processes end with the stack."""
-
-    def __init__(self, stack):
-        self.stack, self.inside = stack, []
-        script = "mount -t tmpfs -o mode=755 none /run && ip link set lo up && echo && exec cat"
-        holder = self.start(
-            "unshare", "--net", "--mount", "sh", "-c", script, stdin=subprocess.PIPE, stdout=subprocess.PIPE
-        )
-        if not holder.stdout.readline():
-            pytest.skip("namespaces can't be made here")
-        self.pid, self.inside = holder.pid, ["nsenter", f"--target={holder.pid}", "--net", "--mount"]
-
-    def start(self, *words, **options):
-        process = self.stack.enter_context(subprocess.Popen([*self.inside, *map(str, words)], **options))
-        self.stack.callback(process.terminate)
-        return process
-
-    def run(self, *words, check=True):
-        done = subprocess.run([*self.inside, *map(str, words)], capture_output=True, text=True, timeout=120)
-        assert not (check and done.returncode), done.stderr
-        return done
-
-    def record(self, words):
-        """Its local time is far from UTC."""
-        process = self.start(*words, stderr=subprocess.PIPE, env=os.environ | {"TZ": "AAA-9"})
-        assert b"listening on eth0" in (line := process.stderr.readline()), line
-        return process
 
 
 @pytest.mark.slow

@@ -1,7 +1,10 @@
 """`tap units` and `tap record`, which run on a tap's own machine."""
 
+import os
 import shlex
+import signal
 import sys
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -74,4 +77,11 @@ def record(
     """Run tcpdump as the only writer of an interface and of a folder."""
     from hypersum.deploy.recorder import Recorder
 
-    Recorder(interface, absolute(folder), user, tuple(port), snap, rotate).run()
+    def on_note(text: str) -> None:
+        with suppress(OSError):  # Its log may be on the disk that is full.
+            os.write(2, f"{text}\n".encode(errors="surrogateescape"))
+
+    for number in signal.SIGTERM, signal.SIGINT:  # It unwinds, so that tcpdump has ended first.
+        signal.signal(number, lambda *_: sys.exit(0))
+    status = Recorder(interface, absolute(folder), user, tuple(port), snap, rotate).run(on_note)
+    raise typer.Exit(status if status >= 0 else 128 - status)

@@ -162,6 +162,11 @@ def _watchers(taps: Sequence[api.Tap], now_s: float) -> Iterator[Reason]:
             f"{_some(names)} had no room to keep files until they were archived: run `archive`, or add room"
         )
         yield Reason(Severity.WARNING, "full-spool", message)
+    if names := sorted({name for name, one in watchers if one.is_full}):
+        message = (
+            f"the disk of {_some(names)} is full, so packets are lost: see the watcher's log, or add room"
+        )
+        yield Reason(Severity.WARNING, "full-spool", message)
 
 
 def _days(status: api.ClusterStatus) -> Iterator[Reason]:

@@ -1,28 +1,36 @@
-"""A tap's *recorder*: tcpdump, started so that it counts no frame twice and overwrites no file.
+"""A tap's *recorder*: tcpdump, run so that it counts no frame twice, overwrites no file and outlasts a
+full disk.
 
 The records of two writers both count, so locks allow one recorder for an interface, and one for a folder.
-tcpdump itself holds them, so they last exactly as long as it can write.
+tcpdump holds them too, so they last as long as it can write.
 """
 
 import fcntl
-import json
 import os
 import pwd
 import secrets
 import shlex
 import socket
 import stat
-import subprocess
-from collections.abc import Iterable
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
+from itertools import count
 from pathlib import Path
-from typing import NoReturn
 
+from hypersum.deploy import own_addresses
+from hypersum.deploy.tcpdump import Tcpdump
 from hypersum.errors import HypersumError
 from hypersum.paths import is_dir
+from hypersum.tap.disk import room
 
 LOCKS = Path("/run")
 BUFFER_KIB = 32 << 10  # For bursts. libpcap's default is 2 MiB.
+LOOK_S = 0.25  # Between looks at whether tcpdump writes,
+ROOM_S = 0.05  # and at whether there is room again.
+LOOKS_FOR_SOCKETS = 20  # After so many of the first, it looks at which addresses upload.
+MOST_ADDRESSES = 64  # In the filter. The kernel refuses one with 200 of IPv6.
 # A filter that reads past a frame's end drops the frame, even under `not`. So these first make sure that it
 # is long enough for its ports. Uploads always are, and have no IP options.
 OWN_IPV4, OWN_IPV6 = "greater 40 and ip host {} and ip[0] & 15 = 5", "greater 60 and ip6 host {}"
@@ -41,7 +49,7 @@ class Recorder:
 
     def check(self) -> None:
         """Raise unless this machine has the interface, the folder and the user."""
-        self._kernel_name()
+        self._index()
         if not is_dir(self.folder):
             raise HypersumError(f"{self.folder}: there is no such folder: mount its disk, or make it")
         try:
@@ -55,19 +63,85 @@ class Recorder:
             raise HypersumError(
                 f"{self.folder}: it must be {self.user}'s, and writable: mount its disk, or run `{remedy}`"
             )
+        with self._as_user():
+            if not os.access(self.folder, os.W_OK | os.X_OK, effective_ids=True):
+                raise HypersumError(
+                    f"{self.folder}: {self.user} can't write there: open the folders above it to that user, "
+                    "or mount its disk for writing"
+                )
 
-    def run(self) -> NoReturn:
-        """Take the locks, and become tcpdump. It raises if another recorder runs."""
+    def run(self, on_note: Callable[[str], None]) -> int:
+        """Record until tcpdump ends of itself, and return its status. It raises if another recorder runs."""
         self.check()
         if os.geteuid():
             raise HypersumError(f"recording needs root, which tcpdump then gives up for {self.user}")
-        folder = self.folder.stat()
-        _hold(self._kernel_name(), f"the interface {self.interface}")
-        _hold(f"folder-{folder.st_dev}-{folder.st_ino}", f"into {self.folder}")
+        folder, network = self.folder.stat(), Path("/proc/self/ns/net").stat()
+        locks = (
+            _hold(f"interface-{network.st_ino}-{self._index()}", f"the interface {self.interface}"),
+            _hold(f"folder-{folder.st_dev}-{folder.st_ino}", f"into {self.folder}"),
+        )
+        uploading = list(own_addresses.connected_to(self.ports))
+        while True:
+            self._wait_for_room(on_note)
+            self.check()
+            addresses = [*dict.fromkeys((*uploading, *own_addresses.assigned()))][:MOST_ADDRESSES]
+            words = self.tcpdump(addresses)
+            ending = words[words.index("-w") + 1].rpartition("-")[2]
+            tcpdump = Tcpdump(words, self.folder, ending, locks, on_note)
+            try:
+                cause = self._follow(tcpdump, addresses, uploading)
+            finally:
+                status = tcpdump.end()
+            if not (cause or tcpdump.lacked_room):
+                return status
+            on_note(f"{self.folder}: {cause or 'no file could be begun'}, so tcpdump is started again")
+            time.sleep(LOOK_S)
+
+    def _follow(self, tcpdump: Tcpdump, addresses: Sequence[str], uploading: list[str]) -> str:
+        """Return why it must be started again, or "" once it has ended. `uploading` gains any new address."""
+        tcpdump.begin()
+        for look in count(1):
+            if not (is_writing := tcpdump.is_writing()):
+                return "" if is_writing is None else "packets could not be written, and are lost"
+            if room.shows_no_room(self.folder) and self._is_full():
+                return "its disk has filled"
+            if look % LOOKS_FOR_SOCKETS == 0:
+                own = [*dict.fromkeys(own_addresses.connected_to(self.ports))][:MOST_ADDRESSES]
+                if new := [address for address in own if address not in addresses]:
+                    uploading[:] = [*dict.fromkeys((*own, *uploading))][:MOST_ADDRESSES]
+                    return f"uploads come from {new[0]}, which the filter lacks"
+            time.sleep(LOOK_S)
+        return ""
+
+    def _wait_for_room(self, on_note: Callable[[str], None]) -> None:
+        """On a full disk tcpdump would only make empty files, until the folder can't grow either."""
+        if self._is_full():
+            began_s = time.monotonic()
+            on_note(f"{self.folder}: its disk is full, so NOTHING IS RECORDED until there is room")
+            while self._is_full():
+                time.sleep(ROOM_S)
+            on_note(f"{self.folder}: there is room again, after {time.monotonic() - began_s:.0f} s")
+
+    def _is_full(self) -> bool:
+        with self._as_user():
+            return room.refuses_a_file(self.folder)
+
+    @contextmanager
+    def _as_user(self) -> Iterator[None]:
+        """Root has blocks and rights that tcpdump gives up."""
+        if os.geteuid() or not (user := pwd.getpwnam(self.user)).pw_uid:
+            yield
+            return
+        group, groups = os.getegid(), os.getgroups()
         try:
-            os.execvpe("tcpdump", self.tcpdump(own_addresses()), os.environ | {"TZ": "UTC"})
-        except FileNotFoundError:
-            raise HypersumError("tcpdump is not installed: install it, or put it on PATH") from None
+            os.initgroups(user.pw_name, user.pw_gid)
+            os.setegid(user.pw_gid)
+            os.seteuid(user.pw_uid)
+            yield
+        finally:
+            os.seteuid(0)
+            os.setegid(group)
+            os.setgroups(groups)
 
     def tcpdump(self, addresses: Iterable[str]) -> list[str]:
         """Return a command for one run of tcpdump, which leaves out the uploads from these addresses.
@@ -87,27 +161,19 @@ class Recorder:
             *([f"not (({hosts}) and ({ports}))"] if hosts else []),
         ]
 
-    def _kernel_name(self) -> str:
-        """An interface may have other names too. `any` is refused, since it has a bridged frame twice."""
+    def _index(self) -> int:
+        """An interface may have other names, or be renamed. `any` is refused, as it repeats frames."""
         try:
-            return socket.if_indextoname(socket.if_nametoindex(self.interface))
+            return socket.if_nametoindex(self.interface)
         except OSError:
             raise HypersumError(f"there is no interface {self.interface!r}: `ip link` lists them") from None
 
 
-def own_addresses() -> list[str]:
-    """Return this machine's addresses on all interfaces, since a mirror may carry another one's traffic."""
-    done = subprocess.run(["ip", "-json", "address"], capture_output=True, check=False)
-    if done.returncode:
-        raise HypersumError(f"`ip address` failed: {done.stderr.decode(errors='replace').strip()}")
-    return sorted({own["local"] for link in json.loads(done.stdout) for own in link.get("addr_info", ())})
-
-
-def _hold(name: str, what: str) -> None:
+def _hold(name: str, what: str) -> int:
     # AppArmor closes an inherited file that the profile doesn't allow, and Debian's allows tcpdump any .pcap.
     descriptor = os.open(LOCKS / f"hypersum-{name}.lock.pcap", os.O_RDWR | os.O_CREAT, 0o600)
-    os.set_inheritable(descriptor, True)
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:
         raise HypersumError(f"another writer records {what}, and both would count: stop it first") from None
+    return descriptor

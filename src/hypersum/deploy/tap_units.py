@@ -4,6 +4,7 @@ import pwd
 import re
 from pathlib import Path
 
+from hypersum.client.net.proxies import addresses_of
 from hypersum.deploy.recorder import Recorder
 from hypersum.deploy.service import command_line, quoted
 from hypersum.errors import HypersumError
@@ -29,7 +30,7 @@ WantedBy=multi-user.target
 RECORDER = """\
 # With offloading on, up to 45 TCP segments are recorded as one packet. A failure here stops nothing.
 ExecStartPre=-{offloading}
-# It becomes tcpdump, and runs on as the watcher's user. It refuses to be a second writer.
+# It runs tcpdump as the watcher's user. It refuses to be a second writer.
 ExecStart={command}
 """
 WATCHER = """\
@@ -43,8 +44,8 @@ OFFLOADS = "gro", "lro", "rx-gro-hw", "tso", "gso"
 
 def upload_ports(client: ClientConfig) -> set[int]:
     """Return the ports that a client file sends to: its proxies', or else its nodes'."""
-    proxies = [client.proxy] if isinstance(client.proxy, str) else client.proxy
-    return {int(address.rpartition(":")[2]) for address in [*filter(None, proxies)] or client.addresses}
+    proxies = addresses_of(client.proxy) if client.proxy else ()
+    return {int(address.rpartition(":")[2]) for address in proxies or client.addresses}
 
 
 def units(

@@ -62,6 +62,17 @@ def _is_next(file: File) -> bool:
     return file.state in UNSENT and not (file.is_open or file.retry_s)
 
 
+def giving_way(files: Collection[File], kept: Collection[Path]) -> set[Path]:
+    """Return the largest of a full disk's acknowledged files, unless others are about to make room.
+
+    No writer can add to it there, and while it stays all later packets are lost.
+    """
+    filled = [file for file in files if file.stamp.size]
+    if not filled or any(file.path not in kept and not file.retry_s for file in filled):
+        return set()
+    return {max(filled, key=lambda file: (not file.retry_s, file.stamp.size)).path}
+
+
 def for_archive(files: Collection[File], room: Mapping[Path, tuple[int, int]]) -> set[Path]:
     """Return the latest of the files that wait for an archive, in up to half of the room.
 

@@ -4,11 +4,14 @@ Sending a file early is harmless, since its longer self adds only the new packet
 early loses packets, so removal needs the kernel's word that nobody is writing it.
 """
 
+import fcntl
 import os
 import re
+import signal
 import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from io import FileIO
 from itertools import count, takewhile
 from pathlib import Path
 
@@ -16,6 +19,7 @@ from hypersum import paths
 from hypersum.errors import HypersumError, Refused
 from hypersum.tap.disk.facts import Stamp
 from hypersum.tap.disk.listing import chunks_of, uncompressed_name
+from hypersum.tap.disk.room import NO_ROOM
 from hypersum.tap.disk.writers import HEAD_BYTES, has_any_writer
 
 HOLE_BYTES = 24  # The shortest capture, which has only a header.
@@ -40,7 +44,12 @@ def remove_sent(
         # tcpdump may reuse the name between a check and an unlink, so the last check is made under
         # a name that it won't open. A file left under that name is sent like any other.
         aside = path.with_name(f"kept-{time.time_ns()}{path.suffix}")
-        path.rename(aside)
+        try:
+            path.rename(aside)
+        except OSError as error:
+            if not (confirmed and error.errno in NO_ROOM and _empty(path, sent)):
+                raise
+            return False
         if not confirmed or not (after := _closed(aside)):
             return False
         # Renaming moves the change time, so the first bytes stand in for it.
@@ -52,6 +61,20 @@ def remove_sent(
     except OSError as error:
         raise HypersumError(f"{path}: sent, but not removed: {error.strerror}") from error
     return True
+
+
+def _empty(path: Path, sent: Stamp) -> bool:
+    """Free a file's room where even a new name finds none, and return whether that was done.
+
+    The lease makes any writer wait, and the file keeps its name, so no later write can be lost.
+    """
+    with suppress(OSError), FileIO(os.open(path, os.O_RDWR | os.O_NOFOLLOW), "r+") as file:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # As in `is_refused_a_lease`.
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        if sent.size and Stamp.of(status := os.fstat(file.fileno())) == sent and status.st_nlink == 1:
+            file.truncate(0)
+            return True
+    return False
 
 
 def set_aside_if_holed(path: Path, refused: Stamp) -> str | None:

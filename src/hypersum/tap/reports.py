@@ -11,7 +11,7 @@ from time import monotonic
 from hypersum.client.net.threads import meanwhile
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
-from hypersum.tap.run import Driver
+from hypersum.tap.spool import Spool
 
 REPORT_S = 30.0
 
@@ -19,7 +19,7 @@ REPORT_S = 30.0
 class Reports:
     """They go from another thread, so that they hold up no file. One that fails is simply made again."""
 
-    def __init__(self, driver: Driver, watcher: str) -> None:
+    def __init__(self, driver: Spool, watcher: str) -> None:
         self._driver, self._watcher = driver, watcher
         self._taps, self._begun_s = frozenset[str](), -inf
         self._running: Future[None] | None = None
@@ -35,9 +35,8 @@ class Reports:
     def _of(self, tap: str) -> api.Watcher:
         unsent = self._driver.books[tap].busy.values()
         size = sum(max(0, one.stamp.size - (one.appended.size if one.appended else 0)) for one in unsent)
-        return api.Watcher(
-            self._watcher, socket.gethostname(), _release(), size, self._driver.gave_way_s[tap]
-        )
+        gave_way_s, is_full = self._driver.gave_way_s[tap], self._driver.is_full(tap)
+        return api.Watcher(self._watcher, socket.gethostname(), _release(), size, gave_way_s, is_full=is_full)
 
 
 @cache

@@ -13,8 +13,8 @@ from hypersum.tap import neighbours, old_notes, state
 from hypersum.tap.book import DISKS, FILES, NOTES, Book
 from hypersum.tap.day_end import MovingOn
 from hypersum.tap.days import unsigned
-from hypersum.tap.decide import Facts, Policy
-from hypersum.tap.disk import writers
+from hypersum.tap.decide import Facts, Policy, Remove
+from hypersum.tap.disk import room, writers
 from hypersum.tap.disk.facts import Stamp, Unfinished, day_at
 from hypersum.tap.disk.listing import uncompressed_name
 from hypersum.tap.disk.mounts import Disk, disks_of
@@ -26,6 +26,8 @@ from hypersum.tap.file import NEVER_S, File, Key, Refusal, State
 from hypersum.tap.ledger import Ledger
 from hypersum.tap.run import Driver, measured
 from hypersum.tap.sender import Sender
+
+ASKED_FOLDERS = 16
 
 
 class Spool(Driver):
@@ -58,6 +60,7 @@ class Spool(Driver):
         self._broken_off: dict[Path, tuple[Book, Key]] = {}  # Those of them that are closed copies.
         self._sight_of = lru_cache(maxsize=1024)(sight_of)
         self._has_scanned = False
+        self._full: set[Path] = set()  # Real folders, at the last scan.
         for tap in filter(None, {sender.tap, *self.presence.claim.taps, *self._old_notes.own_taps()}):
             self.book(tap)
 
@@ -106,6 +109,7 @@ class Spool(Driver):
             book.miss(now_s)
         self._note_disks({(books[path].tap, path.parent) for path, _ in found})
         self._has_scanned = True
+        self._note_room()
         self.save()
         for book in starting:
             self._new_taps.remove(book.tap)
@@ -233,12 +237,35 @@ class Spool(Driver):
                 for book in [self.book(tap)] if tap else self.books.values():
                     book.put(DISKS, (self.presence.watcher, *disk), day_at(self.clock()))
 
+    def _note_room(self) -> None:
+        """Only the folders that changed last can be a recorder's, and one of them stands for its disk."""
+        latest = map(self.real_folder, self.scanner.changed_last(ASKED_FOLDERS))
+        self._full = set(
+            filter(room.is_full, {_disk_of(folder): folder for folder in [*latest][::-1]}.values())
+        )
+
+    def _full_folders(self, book: Book) -> set[Path]:
+        if not (disks := set(map(_disk_of, self._full))):
+            return set()
+        own = {folder for folder, tap in self._taps_by_folder.items() if tap == book.tap}
+        return {
+            one for one in own.union(file.folder for file in book.here.values()) if _disk_of(one) in disks
+        }
+
+    def remove(self, effect: Remove) -> bool:
+        self._full.clear()  # The next scan will tell.
+        return super().remove(effect)
+
+    def is_full(self, tap: str) -> bool:
+        return bool(self._full_folders(self.books[tap]))
+
     def _report(self, scan: Scan) -> None:
         waiting = {item.path: item.reason for item in self.unfinished}
         notes = {f"{path}: skipped: {reason}" for path, reason in scan.skipped if path not in waiting}
         notes |= {
             f"sign-offs wait for {path}, which {why}" for path, why in waiting.items() if why != VANISHED
         }
+        notes |= {f"{folder}: its disk is full, so packets are being lost" for folder in self._full}
         for note in sorted(notes - self._notes):
             self.sender.on_note(note)
         self._notes = notes
@@ -247,6 +274,7 @@ class Spool(Driver):
     def facts(self, book: Book) -> Facts:
         facts = super().facts(book)
         facts.reached, facts.active_s = self.moving.reached(book.tap), self.moving.active_s(book.tap)
+        facts.full = self._full_folders(book)
         if days := unsigned(book, before=day_at(self.clock())):
             facts.missing_disks = dict(self._missing_disks(book, days[0]))
             facts.is_another_blind = self.presence.is_another_blind(book.tap)
@@ -269,6 +297,12 @@ class Spool(Driver):
             )
             if is_own and not disk.is_there(self._reals):
                 yield disk.point, day
+
+
+def _disk_of(folder: Path) -> int | None:
+    with suppress(OSError):
+        return folder.stat().st_dev
+    return None
 
 
 def _is_news(book: Book, path: Path, stamp: Stamp) -> bool:

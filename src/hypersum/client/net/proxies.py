@@ -35,14 +35,20 @@ class _Tunnel(HTTPSConnection):
         self.sock = self._tls.wrap_socket(self.sock, server_hostname=self.host)
 
 
+def addresses_of(named: str | Sequence[str]) -> list[str]:
+    """Return the HOST:PORT of each proxy that a client file names, in any order."""
+    names = [named] if isinstance(named, str) else random.sample(named, len(named))
+    addresses = [name.removeprefix("http://").removesuffix("/") for name in names]
+    try:
+        list(map(host_of, addresses))
+    except HypersumError:
+        raise HypersumError("each `proxy` must be HOST:PORT, of a proxy that speaks plain HTTP") from None
+    return addresses
+
+
 class Proxies:
     def __init__(self, named: str | Sequence[str]) -> None:
-        names = [named] if isinstance(named, str) else random.sample(named, len(named))
-        self._addresses = [name.removeprefix("http://").removesuffix("/") for name in names]
-        try:
-            list(map(host_of, self._addresses))
-        except HypersumError:
-            raise HypersumError("each `proxy` must be HOST:PORT, of a proxy that speaks plain HTTP") from None
+        self._addresses = addresses_of(named)
         self._suspect_until_s: dict[str, float] = {}
         self._waited_for: list[str] = []  # A silent proxy gathers entries here, so later tries avoid it.
 

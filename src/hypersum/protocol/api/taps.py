@@ -52,6 +52,7 @@ class Watcher(Struct, frozen=True):
     gave_way_s: float = 0  # When it last removed, for lack of room, a file that it kept for the archive.
     token_expires_s: float | None = None  # The cluster fills in these two.
     heard_s: float = 0
+    is_full: bool = False  # The disk of its folders is, so the tap loses packets.
 
 
 class CheckIn(Call[list[str]], frozen=True):

@@ -115,10 +115,13 @@ class Scanner:
         self.folders[folder] = listing
         return [folder / name for name in listing.inodes.keys() - resting.keys()]
 
+    def changed_last(self, most: int) -> list[Path]:
+        """Return so many folders, the latest first."""
+        return nlargest(most, self.folders, key=lambda folder: self.folders[folder].stamp.changed_ns)
+
     def has_changed(self, most: int) -> bool:
         """Return whether one of the folders that changed last has done so again since the last scan."""
-        latest = nlargest(most, self.folders.items(), key=lambda item: item[1].stamp.changed_ns)
-        return any(stamp_of(folder) != listing.stamp for folder, listing in latest)
+        return any(stamp_of(folder) != self.folders[folder].stamp for folder in self.changed_last(most))
 
 
 def _may_be_open(path: Path, leasing: dict[str, bool]) -> bool:
