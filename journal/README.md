@@ -170,13 +170,14 @@ The testers, reviewers and developers that it names were language models.
 | [tap-setup](tap-setup.md) | One command starts tcpdump with locks, names that never repeat and a filter for its own uploads, with or without systemd |
 | [sign-off-after-deletion](sign-off-after-deletion.md) | A deleted day counts the files that it took from each tap, and a watcher signs it off once it has sent as many again |
 | [archive](archive.md) | A client copies whole blobs to a folder or a bucket, and the run that has just read a day back is what lets it expire |
-| [archive-home](archive-home.md) | Days expire only into one archive, which the cluster knows by id and place |
+| [archive-home](archive-home.md) | Days expire only into one archive, which the operator names and the cluster knows by id and place |
 | [retractions](retractions.md) | A retracted file goes by adding its day up again, and the word on it outlasts the day's lives |
 | [many-disks](many-disks.md) | A machine with several disks is one service, with a node for each and one for the catalog |
 | [archive-lives](archive-lives.md) | Readers get the life of a day that the operator's word or its files single out, and are otherwise refused |
 | [reading-through](reading-through.md) | Nodes read expired days from the home archive, and the `archive` run thins and deletes them there by one policy |
 | [one-call](one-call.md) | A node answers a question by running its command in a confined process, with a pass in place of the token |
 | [archive-taps](archive-taps.md) | An archive keeps the dated word on each tap, and a new site takes the latest |
+| [delete-says-why](delete-says-why.md) | A deletion for room is an expiry, and only `--wrong` sets a day aside in an archive |
 | [expired-days](expired-days.md) | An expiry keeps the day's record, and one join brings that and an entry together. One rule says which entries stand |
 | [machine-keys](machine-keys.md) | Each machine has a key with its role, and the coordinator signs what workers pass on, so a stolen worker is no admin and can be shut out |
 | [signed-commits](signed-commits.md) | A claim of a lost commit needs the coordinator's signature, and a relayed report its own node's seal |

@@ -2,7 +2,7 @@
 
 In 0.7.0 any folder that `archive --to` named could. So a day expired into the bare mount point of a disk that was away, and every run exited 0 ([O307](bugs/O307.md)).
 
-These options were weighed by reasoning, and only the last was built.
+These options were weighed by reasoning, and only the last was built. It was [given up](#only-the-operators-word) after 0.10.0.
 
 | Option | Why it isn't enough |
 | --- | --- |
@@ -18,6 +18,12 @@ Then the day stays, and the run names `--expire-here`. The id is looked at again
 What is left: a cluster that has no home yet takes an admin's first run at its word, also one to a mount point in which other files lie. So does a site that has gone back to disks from before its first run.
 
 A `read` token can't choose the home. Otherwise an analyst's private copy could become it.
+
+## Only the operator's word
+
+A marker file in the mount point defeated the guess, and a day expired under the mount ([K1007](bugs/K1007.md)). Any other look at a folder fails in the same way, since a disk and its mount point can hold the same files. Asking the kernel whether the path is a mount point fails for an archive on the root disk, and for one that a second, wrong disk covers.
+
+So the fourth option now stands, for buckets too, and the guess is deleted. Its cost was that it stops the expiry of existing sites, but those have a home already, which they keep. A new site needs one command, which each run names as soon as a day could expire or a tap waits for the home.
 
 ## A rule that removes old objects
 

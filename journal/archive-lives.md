@@ -1,5 +1,7 @@
 # Which life of a day an archive's readers get
 
+This is the design of 0.10.0. Its verdicts and its rule for readers stand, but [`delete` now says why a day goes](delete-says-why.md), and nothing is inferred from a `publish` or a sign-off.
+
 ## The problem
 
 Up to 0.9.0, readers got the life with the most packets, and a caveat that named the others. That kept one late file from hiding a whole day. But an operator who deleted a day and sent it again without a wrong file had made a smaller life on purpose. A trial of the manual showed it: once that day expired, its only record answered 25,000 packets for 20,000, and said only that it "may be incomplete".

@@ -35,6 +35,6 @@ def test_a_published_day_is_told_that_its_file_went_on(tap, tmp_path):
     assert gaps(tap.store, day) == gaps(tmp_path / "archive", day) == [morning]
     for one in after, day:
         tap.link.publish(one)
-        tap.link.call(api.Delete(one))
+        tap.link.call(api.Delete(one, unarchived=True))
         assert tap.link.upload("east", "again", capture.data()).new_packets == 600
         assert tap.cells() == capture.cells() and gaps(tap.store, day) == [morning]

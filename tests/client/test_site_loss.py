@@ -58,7 +58,9 @@ def test_a_new_site_gets_every_packet_from_the_archive_or_the_tap(start_cluster,
     assert send(old, "whole") == ["whole.pcap"]
     old.publish(FIRST)
     assert send(old) == ["whole.pcap"]
-    old.archive(FIRST, tmp_path / "archive")
+    assert "--expire-here" in old.archive(FIRST, tmp_path / "archive").warning
+    assert send(old) == ["whole.pcap"]
+    assert not old.archive(FIRST, tmp_path / "archive", expire_here=True).warning
     assert send(old, "open") == ["open.pcap"]
     assert send(old, "late") == ["late.pcap", "open.pcap"]
     old.publish(FIRST)
@@ -153,7 +155,7 @@ def test_a_watcher_removes_what_was_acknowledged_before_the_archive_had_its_day(
     site.publish(FIRST)
     watcher.check_in(watcher.book("east"))()
     assert steps() == ["1.pcap", "2.pcap"]
-    site.archive(FIRST, tmp_path / "archive")
+    site.archive(FIRST, tmp_path / "archive", expire_here=True)
     watcher.check_in(watcher.book("east"))()
     add(3, NOON_S + 600)
     wait_for(lambda: "1.pcap" not in steps() and not watcher.book("east").busy, "the archived one goes")

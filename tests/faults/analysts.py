@@ -83,7 +83,7 @@ class Analysts:
 
     def delete(self):
         try:
-            self.load.wire.call("delete", day=self.day)
+            self.load.wire.call("delete", day=self.day, unarchived=True)
         except Failed as error:
             if error.status != 404:  # Otherwise an earlier attempt worked.
                 raise

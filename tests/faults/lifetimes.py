@@ -338,7 +338,7 @@ class Lifetime:
 
     def delete(self, day=None):
         try:
-            self.load.wire.call("delete", day=day or self.day)
+            self.load.wire.call("delete", day=day or self.day, unarchived=True)
         except Failed as error:
             if error.status != 404:  # Otherwise an earlier attempt worked.
                 raise

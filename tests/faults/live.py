@@ -94,7 +94,7 @@ class Live(Tap):
 
     def delete(self, day):
         try:
-            self.load.wire.call("delete", day=day)
+            self.load.wire.call("delete", day=day, unarchived=True)
         except Failed as error:
             if error.status != 404:  # Otherwise an earlier attempt worked.
                 raise

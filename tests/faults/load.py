@@ -205,7 +205,7 @@ class Load:
         def attempt():
             with self.record.request("delete", day=day, early=early, captures_only=False) as event:
                 try:
-                    event["reply"] = self.wire.call("delete", day=day)
+                    event["reply"] = self.wire.call("delete", day=day, unarchived=True)
                 except Failed as error:
                     if error.status != 404 or early:
                         raise

@@ -167,5 +167,5 @@ class _Day:
             raise Unrecovered(text)
         self.bring_back()
         self.episodes.recover()
-        self.load.insist(lambda: self.wire.call("delete", day=self.name))
+        self.load.insist(lambda: self.wire.call("delete", day=self.name, unarchived=True))
         self.load.deleted.add(self.name)

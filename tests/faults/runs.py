@@ -141,7 +141,7 @@ def local(
             for day in load.closed:
                 load.delete(day)
             for day in load.inherited:
-                load.insist(lambda day=day: load.wire.call("delete", day=day))
+                load.insist(lambda day=day: load.wire.call("delete", day=day, unarchived=True))
             problem = wait_until_clear(episodes.disks.leftovers)
             load.expect("deletion", not problem, problem)
             for machine in machines.all:

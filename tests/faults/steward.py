@@ -95,8 +95,9 @@ class Steward(Tap):
             return
         self.publish(day)
         self.require_cells(first_cells)
-        publish, delete = (self.hold(r, day=day) for r in (self.rng.choice(("publish", "rebuild")), "delete"))
-        self.call(api.Delete(day), done_if=404)
+        publish = self.hold(self.rng.choice(("publish", "rebuild")), day=day)
+        delete = self.hold("delete", day=day, unarchived=True)
+        self.call(api.Delete(day, unarchived=True), done_if=404)
         self.require_cells(Counter())
         start_s, is_sure = self.record.now(), self.send(second)
         if self.rng.random() < 0.5:
@@ -109,7 +110,7 @@ class Steward(Tap):
         self.publish(day)
         delete()
         if self.require_cells(cells) and is_sure:
-            self.call(api.Delete(day), done_if=404)
+            self.call(api.Delete(day, unarchived=True), done_if=404)
             self.gone.append(day)
 
     def change_a_sign_off(self):
@@ -181,4 +182,4 @@ class Steward(Tap):
         for status in self.call(api.GetStatus()).days:
             if status.day in self.days and status.receipts:
                 self.publish(status.day)
-                self.call(api.Delete(status.day), done_if=404)
+                self.call(api.Delete(status.day, unarchived=True), done_if=404)

@@ -34,7 +34,7 @@ def tile_of(place, day):
 def test_a_check_reads_the_days_that_only_the_archive_has(site, tmp_path, day, expires):
     site.send(day, 1)
     site.archive(day, tmp_path)
-    site.expire(day, tmp_path) if expires else site.call(api.Delete(day))
+    site.expire(day, tmp_path) if expires else site.call(api.Delete(day, unarchived=True))
     assert site.archive(day, tmp_path, check=True).checked_bytes
     (tile := tile_of(tmp_path, day)).unlink()
     assert tile.name in site.outcomes(day, tmp_path, check=True)[day].error
@@ -76,7 +76,7 @@ def test_a_damaged_entry_of_one_life_hides_no_other_day(site, tmp_path):
     for seed in 1, 2:
         site.send(day := "2026-04-07", seed, size=100 * seed)
         site.archive(day, tmp_path)
-        site.call(api.Delete(day))
+        site.call(api.Delete(day, wrong=seed == 1, unarchived=True))
     next((tmp_path / "versions").glob("*_100_*")).write_bytes(b"")
     assert [(one.day, one.packets) for one in Archive(tmp_path).days()] == [(day, 200)]
 

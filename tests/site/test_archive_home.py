@@ -43,7 +43,7 @@ def test_no_day_expires_into_the_mount_point_of_an_archive_that_is_away(site, tm
     place = tmp_path / "archive"
     for day in FIRST, SECOND:  # No earlier expiry vouches for the first.
         cells = site.send(day, 1)
-        site.archive(day, place)
+        site.archive(day, place, expire_here=day == FIRST)
         site.drop_captures(day)
         mount = unmount(place)
         with pytest.raises(ArchiveFailure, match="mounted"):
@@ -53,9 +53,10 @@ def test_no_day_expires_into_the_mount_point_of_an_archive_that_is_away(site, tm
         assert site.archive(day, place).expired and cells_of(place, day) == cells
 
 
-@pytest.mark.parametrize("within", ["", "archive"])
-def test_an_archive_that_was_begun_in_an_empty_folder_needs_the_operators_word(site, tmp_path, within):
+@pytest.mark.parametrize(("within", "marker"), [("", ""), ("archive", ""), ("archive", "NOT_MOUNTED")])
+def test_only_the_operators_word_makes_a_home(site, tmp_path, within, marker):
     (point := tmp_path / "mount").mkdir()
+    (point / marker).touch()
     site.send(FIRST, 1)
     site.drop_captures(FIRST)
     for _ in range(2):
@@ -76,14 +77,14 @@ def test_a_disk_that_goes_during_the_run_lets_no_day_expire(site, tmp_path, monk
     site.drop_captures(FIRST)
     monkeypatch.setattr(FolderObjects, "create", unmount_before_the_entry)
     with pytest.raises(ArchiveFailure, match="mounted"):
-        site.archive(FIRST, place)
+        site.archive(FIRST, place, expire_here=True)
     assert gone and cells_of(site.store, FIRST) == cells
 
 
 def test_a_second_archive_takes_copies_and_neither_fails_nor_takes_a_last_copy(site, tmp_path):
     home, clone, other, late = (tmp_path / name for name in ("home", "clone", "other", "late"))
     cells = site.send(FIRST, 1)
-    site.archive(FIRST, home)
+    site.archive(FIRST, home, expire_here=True)
     shutil.copytree(home, clone)
     site.drop_captures(FIRST)
     site.restart(lambda _: None)
@@ -147,7 +148,7 @@ def test_a_day_of_stray_times_stays_and_so_refuses_no_later_file(site, tmp_path)
     for day in "1970-01-01", FIRST:
         site.publish(day)
         site.drop_captures(day)
-    outcomes = site.outcomes("all", tmp_path / "archive")
+    outcomes = site.outcomes("all", tmp_path / "archive", expire_here=True)
     assert send_with_a_stray(SECOND).new_packets == 300
     assert outcomes[FIRST].expired and "stray" in outcomes["1970-01-01"].stays
 

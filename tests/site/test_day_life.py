@@ -60,12 +60,12 @@ class Life:
         self.retracted = frozenset()  # In any history of the site.
         self.retracted_by = {}  # For each archive, those that were when it got its copy in `given`.
         self.went_back = self.has_deleted = False
-        self.is_plain = True  # The site has neither gone back, nor undone a deletion with an old copy.
+        self.is_plain = True  # The site has neither gone back, nor deleted without a word, nor undone that.
         # The number of the last word on one more tap, and whether that lists it. Also as each archive has it.
         self.extra_tap = dict.fromkeys(("cluster", self.home, self.second), (-1, False))
         site.call(api.SetTap(TAPS[0], True, (*TAPS[1:], "silent")))  # So it never falls due by sign-offs.
         site.send(earlier := "2026-07-31", 0)
-        site.archive(earlier, self.home)
+        site.archive(earlier, self.home, expire_here=True)
 
     def choices(self):
         present = bool(self.model.files) and not self.model.expired
@@ -139,7 +139,7 @@ class Life:
     def correct(self):
         """A file was wrong, so the day is deleted and sent again without it."""
         kept = sorted(self.model.files)[1:] or [next(self.seeds)]
-        self.delete()
+        self.delete(wrong=True)
         for seed in kept:
             self.site.send(DAY, seed, size=100 + seed)
         self.model.files = frozenset(kept)
@@ -252,8 +252,9 @@ class Life:
             assert self.went_back or self.has_deleted
             self.model.words[tap] = False
 
-    def delete(self):
-        self.site.call(api.Delete(DAY))
+    def delete(self, wrong=False):
+        self.site.call(api.Delete(DAY, wrong=wrong, unarchived=not wrong))
+        self.is_plain &= wrong
         self.model, self.has_deleted = Model(words=dict.fromkeys(self.model.taps(False), False)), True
 
     def kill(self):

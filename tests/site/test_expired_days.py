@@ -70,7 +70,7 @@ def test_an_entry_from_before_a_withdrawal_does_not_undo_it(site, day, tmp_path,
     send_and_sign(site, day)
     site.archive(day, stale := tmp_path / "stale")
     site.call(api.WithdrawSignOff("tap1", day))
-    site.expire(day, tmp_path / "home") if expires else site.call(api.Delete(day))
+    site.expire(day, tmp_path / "home") if expires else site.call(api.Delete(day, unarchived=True))
     site.take_back(day, stale)
     assert not site.signed_off(day) and manifest(site.store, day).unsigned_taps == ("tap1",)
 
@@ -184,7 +184,7 @@ def test_a_site_that_went_back_to_between_two_withdrawals_of_0_7_keeps_the_secon
 def test_a_sign_off_that_came_back_with_the_day_ends_no_withdrawal_of_0_7(site, day, tmp_path):
     send_and_sign(site, day)
     site.archive(day, older := tmp_path / "older")
-    site.call(api.Delete(day))
+    site.call(api.Delete(day, unarchived=True))
     site.take_back(day, older)
     site.send(day, 3)  # Its capture keeps the day from expiring.
     site.archive(day, place := tmp_path / "archive")
@@ -237,7 +237,7 @@ def test_an_entry_that_awaited_a_late_file_brings_back_no_ended_withdrawal(site,
 
 def test_an_expiry_hides_no_file_that_a_deletion_took(site, day, tmp_path):
     site.send(day, 1)
-    site.call(api.Delete(day))
+    site.call(api.Delete(day, unarchived=True))
     site.send(day, 2)
     site.expire(day, tmp_path)
     site.take_back(day, tmp_path)
@@ -266,7 +266,7 @@ def test_a_life_that_was_deleted_does_not_hide_the_one_that_was_taken_back_inste
     site.take_back(day, tmp_path)
     site.send(day, 2)
     site.archive(day, tmp_path)
-    site.call(api.Delete(day))
+    site.call(api.Delete(day, wrong=True))
     site.take_back(day, first)
     site.expire(day, tmp_path)
     assert cells_of(tmp_path, day) == right and not manifest(tmp_path, day).other_lives
@@ -289,7 +289,7 @@ def test_a_withdrawal_is_not_hidden_by_a_life_that_was_taken_before_it(site, day
 def test_a_life_that_took_itself_back_still_stands(site, day, tmp_path):
     site.send(day, 2, size=10)
     site.archive(day, place := tmp_path / "archive")
-    site.call(api.Delete(day))
+    site.call(api.Delete(day, wrong=True))
     go_back = site.image(tmp_path / "image")
     cells = site.send(day, 1)
     site.archive(day, place)
@@ -346,7 +346,7 @@ def test_a_restores_doubt_reaches_the_archive_and_outlasts_taking_an_older_copy_
     wait_for(lambda: read_label(*disk).journalled > backed_up, "the heartbeat that tells of it (O761)")
     site.restart(lose_the_records)
     run("cluster", "restore", tmp_path / "backup", "--without", 1, "--store", site.store)
-    site.call(api.Delete(deleted))
+    site.call(api.Delete(deleted, unarchived=True))
     site.take_back(deleted, place)
     assert manifest(site.store, deleted).doubtful
     site.archive(expired, place)
@@ -485,7 +485,7 @@ def test_a_taken_back_day_keeps_its_sign_offs_in_the_archive_while_a_late_file_w
     site.send(day, 1)
     site.call(api.SignOff("tap1", day))
     site.archive(day, tmp_path)
-    site.call(api.Delete(day))
+    site.call(api.Delete(day, unarchived=True))
     site.take_back(day, tmp_path)
     if has_withdrawn:
         site.call(api.WithdrawSignOff("tap1", day))

@@ -191,7 +191,7 @@ def test_a_day_comes_back_from_an_archive_through_control_nodes_alone(site, tmp_
     run("publish", day, *site.store)
     before = cells_of(site.store[1], day)
     run("archive", day, "--to", tmp_path / "archive", *site.store)
-    run("delete", day, *site.store)
+    run("delete", day, "--unarchived", *site.store)
     monkeypatch.setattr(http.client.HTTPConnection, "request", noting)
     list(take_days_back(site.client, day, Archive(str(tmp_path / "archive"))))
     assert (CONTROL, "whole-blobs") in whole and {host for host, _ in whole} == {CONTROL}

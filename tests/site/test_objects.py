@@ -90,7 +90,7 @@ def test_a_bucket_that_has_gone_is_not_taken_for_one_that_lacks_an_object(server
 def test_a_folder_that_cannot_be_read_is_neither_empty_nor_absent(tmp_path):
     folder = FolderObjects(str(place := tmp_path / "archive"))
     folder.create("versions/note", b"first")
-    steps = [lambda: Archive(place), lambda: folder.names("versions"), folder.may_be_unmounted]
+    steps = [lambda: Archive(place), lambda: folder.names("versions")]
     with unreadable(tmp_path):
         for step in *steps, lambda: folder.create("versions/note", b"second"):
             with pytest.raises(ArchiveFailure, match="Permission denied"):

@@ -10,7 +10,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from hypersum.archive.choosing import choose, set_aside_replaced
+from hypersum.archive.choosing import choose, set_aside_wrong
 from hypersum.archive.entries import Entry
 from hypersum.archive.objects import ArchiveFailure
 from hypersum.archive.reading import Archive, Undecided
@@ -49,7 +49,7 @@ def correct(site, day, *places):
     wrong = site.send(day, 1, 2)
     for place in places:
         site.archive(day, place)
-    site.call(api.Delete(day))
+    site.call(api.Delete(day, wrong=True))
     return wrong, site.send(day, 1)
 
 
@@ -65,7 +65,9 @@ def test_a_day_that_has_just_been_mended_is_deleted_as_a_whole_one(site, day, tm
     site.drop_captures(day)
     lose(site, day, sorted(tile_blobs(site, day))[:1])
     site.take_back(day, tmp_path)
-    site.call(api.Delete(day))
+    with pytest.raises(HypersumError, match="stays"):
+        site.call(api.Delete(day))
+    site.call(api.Delete(day, wrong=True))
     right = site.send(day, 1)
     assert site.archive(day, tmp_path).set_aside and cells_of(tmp_path, day) == right
 
@@ -96,7 +98,7 @@ def test_so_does_an_earlier_version_that_the_cluster_no_longer_keeps(start_clust
             return True
 
     wait_for(is_pruned, "the first version's end")
-    site.call(api.Delete(day))
+    site.call(api.Delete(day, wrong=True))
     right = site.send(day, 1)
     site.archive(day, tmp_path)
     assert cells_of(tmp_path, day) == right
@@ -106,7 +108,7 @@ def test_and_the_life_that_a_deleted_day_had_been_taken_from(site, new, day, tmp
     site.send(day, 1, 2)
     site.archive(day, tmp_path)
     new.take_back(day, tmp_path)
-    new.call(api.Delete(day))
+    new.call(api.Delete(day, wrong=True))
     right = new.send(day, 1)
     new.archive(day, tmp_path)
     assert cells_of(tmp_path, day) == right
@@ -152,7 +154,7 @@ def test_a_deletion_says_nothing_of_files_that_the_site_had_forgotten(site, day,
     site.archive(day, place := tmp_path / "archive")
     go_back()
     site.send(day, 3)  # It has the number and the total of the archive's.
-    site.call(api.Delete(day))
+    site.call(api.Delete(day, wrong=True))
     site.send(day, 1)
     assert site.archive(day, place).undecided and is_refused(place, day)
 
@@ -162,7 +164,7 @@ def test_a_day_that_is_deleted_to_make_room_stays_in_the_archive_and_comes_back(
     site.archive(day, stale := tmp_path / "stale")
     whole = site.send(day, 1, 2)
     site.archive(day, place := tmp_path / "archive")
-    site.call(api.Delete(day))
+    site.call(api.Delete(day, unarchived=True))
     site.archive(day, place, check=True)
     assert cells_of(place, day) == whole
     site.take_back(day, stale)
@@ -170,11 +172,11 @@ def test_a_day_that_is_deleted_to_make_room_stays_in_the_archive_and_comes_back(
 
 
 @pytest.mark.parametrize("word", ["a sign-off", "publish", "none"])
-def test_a_late_file_replaces_such_a_day_only_on_somebodys_word(start_cluster, day, tmp_path, word):
+def test_a_late_file_replaces_such_a_day_only_if_it_is_chosen(start_cluster, day, tmp_path, word):
     site = Site(lambda count, **settings: start_cluster(count, publish_after_s=0, **settings))
     site.send(day, 1, 2)
     site.archive(day, tmp_path)
-    site.call(api.Delete(day))
+    site.call(api.Delete(day, unarchived=True))
     site.call(api.SetTap("tap3", True))
     site.client.upload("tap3", "late", (late := Traffic(day, 10, 3)).pcap())
     wait_for(site.client.days, "the day falls due")
@@ -185,6 +187,8 @@ def test_a_late_file_replaces_such_a_day_only_on_somebodys_word(start_cluster, d
         assert site.archive(day, tmp_path).undecided
     else:
         site.call(api.Publish(day) if word == "publish" else api.SignOff("tap3", day))
+        assert site.archive(day, tmp_path).undecided and is_refused(tmp_path, day)
+        choose(Archive(f"{tmp_path}#{Archive(tmp_path).newest(day)[-1].life}"), day)
         assert not site.archive(day, tmp_path).undecided and cells_of(tmp_path, day) == late.cells()
 
 
@@ -258,8 +262,10 @@ def test_a_smaller_version_of_the_same_life_stands_if_it_names_what_it_replaces(
     version = replace(archive.version(small), life=old.life)
     archive.put_entry(version, f"{old.life}.1", [old, small])
     (tmp_path / "versions" / small.name).unlink()
-    held = api.HeldDay(day, version=version, replaces=(archive.version(old).snapshot.manifest.digest,))
-    set_aside_replaced(archive := Archive(tmp_path), held, archive.entries_of(day))
+    held = api.HeldDay(
+        day, version=version, wrong=(api.Wrong(archive.version(old).snapshot.manifest.digest, 1),)
+    )
+    set_aside_wrong(archive := Archive(tmp_path), held, archive.entries_of(day))
     assert cells_of(tmp_path, day) == right
 
 
@@ -293,12 +299,15 @@ def test_a_deleted_day_that_comes_back_from_a_stale_archive_does_not_win(site, n
     if way == "into a new site":
         (site := new).take_back(day, home)
         site.archive(day, home)
+    else:
+        site.call(api.Delete(day, unarchived=True))
+        with pytest.raises(HypersumError, match="deleted as wrong"):
+            site.take_back(day, stale)
+        site.take_back(day, first_life(stale, day) if way == "by way of another life" else home)
     if way == "by way of another life":
-        site.call(api.Delete(day))
-        site.take_back(day, stale)
         site.archive(day, stale)
-    site.call(api.Delete(day))  # To make room.
-    site.take_back(day, stale)
+    site.call(api.Delete(day, unarchived=True))
+    site.take_back(day, first_life(stale, day) if way == "at once" else stale)
     assert site.archive(day, home).undecided and is_refused(home, day)
 
 
@@ -306,8 +315,8 @@ def test_a_deleted_day_that_comes_back_from_a_stale_archive_does_not_win(site, n
 def test_a_second_archive_learns_of_a_replacement_that_has_left_the_cluster(site, day, tmp_path, gone):
     _, right = correct(site, day, second := tmp_path / "second")
     (site.archive if gone == "deleted for room" else site.expire)(day, home := tmp_path / "home")
-    site.call(api.Delete(day, give_up=gone != "deleted for room"))
-    assert site.archive(day, second).undecided and is_refused(second, day)
+    site.call(api.Delete(day, unarchived=True, give_up=gone != "deleted for room"))
+    assert site.archive(day, second).set_aside and is_refused(second, day)
     site.take_back(day, home)
     site.archive(day, second)
     assert cells_of(second, day) == right
@@ -318,7 +327,7 @@ def test_to_name_a_life_in_a_stale_archive_rejects_none_of_its_later_files(site,
     site.archive(day, stale := tmp_path / "stale")
     site.send(day, 2)
     site.archive(day, home := tmp_path / "home")
-    site.call(api.Delete(day))
+    site.call(api.Delete(day, unarchived=True))
     site.take_back(day, first_life(stale, day))
     for step in site.archive, site.expire, site.archive:
         step(day, home)
@@ -330,7 +339,7 @@ def test_no_routine_step_lets_a_late_file_replace_a_whole_day(start_cluster, day
     site = Site(lambda count, **settings: start_cluster(count, publish_after_s=0, **settings))
     site.send(day, 1, 2)
     site.archive(day, tmp_path)
-    site.call(api.Delete(day))
+    site.call(api.Delete(day, unarchived=True))
     site.client.upload("tap1", "late", Traffic(day, 10, 3).pcap())
     wait_for(site.client.days, "the day falls due")
     site.client.rebuild(day) if step == "a rebuild" else site.call(api.SignOff("tap1", day))

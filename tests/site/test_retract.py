@@ -192,7 +192,7 @@ def test_an_archive_that_missed_it_cannot_give_the_file_back_unawares(site, day,
     site.send(day, 1, 2)
     site.archive(day, tmp_path)
     retract(site, day, tap="tap2")
-    site.call(api.Delete(day))
+    site.call(api.Delete(day, unarchived=True))
     with pytest.raises(HypersumError, match="--undo"):
         site.take_back(day, tmp_path)
     retract(site, day, tap="tap2", undo=True)

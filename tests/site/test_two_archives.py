@@ -41,7 +41,7 @@ def test_a_day_from_a_second_archive_hides_no_life_that_it_lacks(site, day, tmp_
     own = first + site.send(day, 3) + site.send(day, 4)
     for place in second, *[home] * home_has_it:
         site.archive(day, place)
-    site.call(api.Delete(day))
+    site.call(api.Delete(day, unarchived=True))
     site.take_back(day, second)
     site.archive(day, home)
     assert lives_in(home, day) == [larger, own]
@@ -60,7 +60,7 @@ def fork_with_equal_totals(site, day, folder):
 def test_nor_is_it_entered_with_another_matrix_of_as_many_packets(site, day, tmp_path):
     lost, other = fork_with_equal_totals(site, day, tmp_path)
     site.archive(day, home := tmp_path / "home")
-    site.call(api.Delete(day))
+    site.call(api.Delete(day, unarchived=True))
     site.take_back(day, tmp_path / "second")
     site.archive(day, home)
     assert lives_in(home, day) == [lost, other]

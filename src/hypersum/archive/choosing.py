@@ -3,32 +3,42 @@
 from collections.abc import Collection
 from contextlib import suppress
 
-from hypersum.archive.entries import Entry, Word, entry_of, trunk_of
+from hypersum.archive.entries import Entry, Word, entry_of
 from hypersum.archive.reading import Archive
 from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.protocol import api
 
 
-def set_aside_replaced(archive: Archive, day: api.HeldDay, entries: Collection[Entry]) -> list[str]:
-    """Set aside each life that ends with a version which the operator has replaced, and return those.
+def wrong_entries(archive: Archive, day: api.HeldDay, entries: Collection[Entry]) -> dict[Entry, int]:
+    """Return each life's last entry if its version was deleted as wrong, and the archive has yet to hear so.
 
-    That is done once for a matrix, so a later `choose` stands.
+    Each comes with the time of that word. An archive hears a word once, so a later `choose` stands.
     """
-    if not day.replaces:
-        return []
-    found, own = [], entry_of(day)
-    origin = Entry.parse(day.version.taken_from) if day.version else own and archive.origin(own)
+
+    def manifest_of(entry: Entry) -> bytes:
+        with suppress(Corrupt, NotFound):  # It goes on standing, and its readers are refused.
+            return archive.version(entry).snapshot.manifest.digest
+        return b""
+
+    if not (said := {one.digest: one.said_ms for one in day.wrong}):
+        return {}
+    named = {one: said[digest] for one in entries if (digest := bytes.fromhex(one.digest)) in said}
+    for one, said_ms in named.items():  # A day that was taken back is archived with its origin's manifest.
+        if digest := manifest_of(one):
+            said[digest] = max(said_ms, said.get(digest, 0))
+    found = {}
     for entry in {entry.life: entry for entry in entries}.values():
-        is_own = own and entry._replace(life=trunk_of(entry.life)).has_matrix_of(
-            own._replace(life=trunk_of(own.life))
-        )
-        # To take a life back is no word against its later versions, which that archive may have missed.
-        is_chosen = origin and origin.life == entry.life
-        if not (is_own or is_chosen or Word.DELETED in archive.words_on(entry)):
-            with suppress(Corrupt, NotFound):  # It goes on standing, so its readers are refused.
-                found += [entry] * (archive.version(entry).snapshot.manifest.digest in day.replaces)
-    for entry in found:
-        archive.put_verdict(entry, Word.DELETED)
+        times = [said_ms for one, said_ms in named.items() if one.has_matrix_of(entry)]  # It may be thinned.
+        times += [said[digest]] if (digest := manifest_of(entry)) in said else []
+        if times and not any(one.number >= max(times) for one in archive.verdicts_on(entry)):
+            found[entry] = max(times)
+    return found
+
+
+def set_aside_wrong(archive: Archive, day: api.HeldDay, entries: Collection[Entry]) -> list[str]:
+    """Tell an archive which of a day's lives the operator has deleted as wrong, and return those."""
+    for entry, said_ms in (found := wrong_entries(archive, day, entries)).items():
+        archive.put_verdict(entry, Word.DELETED if entry_of(day) else Word.WITHDRAWN, said_ms)
     return [entry.life for entry in found]
 
 

@@ -1,6 +1,6 @@
 """Copies a cluster's published days into an archive, and lets those go that `keep_days` no longer keeps."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from concurrent.futures import Executor
 from contextlib import suppress
 from functools import partial
@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hypersum.archive import aging
-from hypersum.archive.choosing import set_aside_replaced
+from hypersum.archive.choosing import set_aside_wrong
 from hypersum.archive.columns import fitting_columns
 from hypersum.archive.deleting import confirmed
 from hypersum.archive.entries import Entry, cluster_of, entry_of
@@ -60,29 +60,34 @@ def copy_days(
     check: bool = False,
     expire_here: bool = False,
     age_rule_days: int = 0,
+    for_room: Collection[str] = (),
 ) -> Iterator[Outcome]:
     """Copy the newest versions of these days. With `check`, read back what the archive has, and mend that.
 
     Days that have expired or may are handled too, whatever their dates, if the archive has some version.
     `age_rule_days` is the operator's word that the archive removes objects of that age.
+    With `for_room`, only those days are handled, and each may expire whatever its age.
     """
     first, last = parse_range(days)
+    if archive.life:
+        raise HypersumError(f"days are copied to an archive, and not to a life: leave out #{archive.life}")
     if not is_url(archive.address) and CATALOG_FILE in archive.objects.names(""):
         raise HypersumError(
             f"{archive.address} has the {CATALOG_FILE} of a `build` or a cluster, which hides an archive "
             "from its readers: give another folder, or move that store out of it"
         )
-    held = {one.day: one for one in held_days(cluster)}
+    held = {one.day: one for one in held_days(cluster, for_room=bool(for_room))}
     entries = archive.all_entries()  # Only now, so that it has each day that another run has let go.
     known = [day for day, one in held.items() if one.version or one.off_site]
-    known += [day for day in entries if check or (day in held and held[day].replaces)]
-    if not (asked := {day for day in known if first <= day <= last}):
+    doubted = {day for day in entries if archive.may_be_refused(day) or (day in held and held[day].wrong)}
+    known += entries if check else doubted
+    if not (asked := {day for day in for_room or known if first <= day <= last}):
         raise NoSuchDay(f"no published day matches {days}: see `hypersum days`")
     expiry = Expiry(cluster, archive, held.values(), here=expire_here, age_rule_days=age_rule_days)
     if last_known := max(filter(None, map(entry_of, held.values())), default=None):
         copy_taps(cluster, archive, cluster_of(last_known.life))
     # A version must be no older than the listing, or another run's entry would look like a roll-back.
-    for now in held_days(cluster):
+    for now in held_days(cluster, for_room=bool(for_room)):
         if now.day in held and held[now.day].version:
             held[now.day] = now if now.version else api.HeldDay(now.day)
 
@@ -92,7 +97,10 @@ def copy_days(
         day, own = held.get(outcome.day) or api.HeldDay(outcome.day), entries.get(outcome.day, [])
         entry, checks = None, check and day.day in asked
         # First, so that no reader gets what was deleted, even if this run ends here.
-        outcome.set_aside = set_aside_replaced(archive, day, own)
+        outcome.set_aside = set_aside_wrong(archive, day, own)
+        if day.day not in wanted:
+            outcome.undecided = "" if expiry.has_aged_out(day) else _why_refused(archive, day.day, own)
+            return
         outcome.aged_out = expiry.has_aged_out(day)
         if day.aging == "remove" and expiry.may_age and (gone := entry_of(day)):
             aging.remove(archive, day.day, cluster_of(gone.life), pool)
@@ -111,14 +119,15 @@ def copy_days(
             if archive.is_set_aside(entry):
                 outcome.outdated = (
                     f"the cluster has a version of {day.day} that {archive.address} has set aside: "
-                    "`delete` the day and take it back, or `--choose` its life"
+                    "`delete --wrong` the day and take it back, or `--choose` its life"
                 )
             elif day.version.snapshot.is_whole and not day.is_archived:
                 for_taps = expiry.free_taps(day.version)
+                outcome.taps_wait = expiry.why_taps_wait(day)
                 if goes and for_taps:
                     goes, outcome.stays = False, for_taps
             if goes:
-                outcome.stays = expiry.let_go(day.version, entry)
+                outcome.stays = expiry.let_go(day.version, entry, for_room=bool(for_room))
                 outcome.expired = not outcome.stays
         elif day.off_site:
             outcome.version, outcome.expired = day.last_version, True
@@ -133,13 +142,9 @@ def copy_days(
             elif day.day in expiry.lost or (own and not alike_by_name(archive, day)) or first == last:
                 raise NotFound(_lack_text(archive, day, is_lost=day.day in expiry.lost))
             outcome.elsewhere = not entry
-        standing = archive.standing([*own, entry] if entry else own)
-        try:
-            if standing or (own and not archive.is_withdrawn(day.day)):
-                archive.for_readers(standing or archive.newest(day.day))
-        except Undecided as error:
-            outcome.undecided = str(error)
-        for other in standing if checks else ():
+        own = [*own, entry] if entry else own
+        outcome.undecided = _why_refused(archive, day.day, own)
+        for other in archive.standing(own) if checks else ():
             if other != entry:
                 outcome.version = outcome.version or other.version
                 outcome.checked_bytes += archive.read_back(other, pool.map)
@@ -147,7 +152,8 @@ def copy_days(
     due = {day for day, one in held.items() if one.may_expire and day in entries}
     expired = {day for day, one in held.items() if one.off_site and day in entries}.union(expiry.lost)
     expired |= {day for day, one in held.items() if one.aging == "remove"}
-    outcomes = for_each_day(sorted(asked | due | expired), work)
+    wanted = asked if for_room else asked | due | expired
+    outcomes = for_each_day(sorted(wanted if for_room else wanted | doubted), work)
     return (
         one
         for one in outcomes
@@ -156,9 +162,20 @@ def copy_days(
         or one.copied_bytes
         or one.error
         or one.set_aside
+        or one.undecided
         or one.thinned
         or one.removed
     )
+
+
+def _why_refused(archive: Archive, day: str, entries: list[Entry]) -> str:
+    """Return why its readers are refused a day, unless that is because the operator has withdrawn it."""
+    try:
+        if (standing := archive.standing(entries)) or (entries and not archive.is_withdrawn(day)):
+            archive.for_readers(standing or archive.newest(day))
+    except Undecided as error:
+        return str(error)
+    return ""
 
 
 def _lack_text(archive: Archive, day: api.HeldDay, *, is_lost: bool) -> str:
@@ -252,13 +269,19 @@ def _copy(
         outcome.copied_bytes += len(msgspec.json.encode(version))
         return confirmed(archive, archive.put_entry(version, life, entries, day.at_ms), pool)
 
+    def require(entry: Entry) -> None:
+        """Raise unless the archive has an entry's blobs. One that lacks any is read back, and mended."""
+        nonlocal check
+        if check := check or not archive.has_blobs(entry, pool.map):
+            outcome.checked_bytes = archive.read_back(entry, pool.map)
+
     day = with_latest_origin(cluster, archive, day, entries)
     day = replace(day, version=with_archived_caveats(archive, day, entries))
     assert day.version
     with suppress(Corrupt, NotFound):
         if taken := _as_taken(cluster, archive, day, entries):
             origin, version = taken
-            outcome.checked_bytes = archive.read_back(origin, pool.map) if check else 0
+            require(origin)
             last = [entry for entry in entries if entry.life == version.life][-1:]
             is_there = last and last[0].digest == Entry.of(version).digest
             return last[0] if is_there else put_entry(version, version.life)
@@ -267,7 +290,7 @@ def _copy(
     whole = _with_archived_columns(cluster, archive, day.version, last)
     with suppress(Corrupt, NotFound):
         if last and last[0].digest == Entry.of(whole).digest:
-            outcome.checked_bytes = archive.read_back(last[0], pool.map) if check else 0
+            require(last[0])
             return last[0]
     present = {f"{day.day}/{name}" for name in archive.objects.names(f"{BLOBS}/{day.day}")}
     trusted = set[str]()  # They were read back for an earlier version. Any others are from a run that died.

@@ -84,7 +84,7 @@ def may_replace(new: Entry, origin: Entry | None, old: Entry, old_origin: Entry 
 class Word(StrEnum):
     """What an operator has said of a life's matrix."""
 
-    DELETED = "deleted"  # It was deleted in the cluster, and replaced.
+    DELETED = "deleted"  # It was deleted in the cluster as wrong, and replaced.
     PASSED = "passed"  # Another life was chosen.
     WITHDRAWN = "withdrawn"  # It is wrong, and nothing has taken its place.
     CHOSEN = "chosen"

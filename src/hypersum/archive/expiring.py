@@ -1,7 +1,7 @@
 """Lets a day leave the cluster only for its *home*: the one archive that the cluster knows by id and place.
 
-An admin's first run makes its archive the home, unless that lacks an expired day or may have been begun in a
-bare mount point. Any other takes the operator's word. See journal/archive-home.md.
+Only the operator's word makes a home, since no look at a folder tells a disk from its bare mount point.
+See journal/archive-home.md.
 """
 
 from collections.abc import Collection
@@ -10,7 +10,7 @@ from functools import cached_property
 
 from hypersum.archive.entries import Entry
 from hypersum.archive.objects import ArchiveFailure
-from hypersum.archive.reading import IDS, UNSURE, Archive, receipts_of
+from hypersum.archive.reading import IDS, Archive, receipts_of
 from hypersum.client.cluster import Cluster
 from hypersum.errors import Corrupt, Denied, NotFound
 from hypersum.periods import DAY_S, day_of, start_s
@@ -19,7 +19,7 @@ from hypersum.plan.day import Snapshot
 from hypersum.plan.deleted_files import file_key
 from hypersum.protocol import api
 
-_CHOOSE = "run this once with --expire-here"
+_CHOOSE = "run `archive` to it once with --expire-here"
 
 
 def entry_of_expired(archive: Archive, day: api.HeldDay) -> Entry | None:
@@ -57,6 +57,14 @@ def _files_of(archive: Archive, entry: Entry) -> bytes:
     return records.digest(records.encode(ends))
 
 
+def require_present(archive: Archive, home: api.Home) -> None:
+    if home.id not in archive.ids():
+        raise ArchiveFailure(
+            f"{archive.address} is not the archive that was there: check that it is mounted. "
+            f"If its {IDS}/ was removed, or a new archive is to take its place, {_CHOOSE}"
+        )
+
+
 class Expiry:
     def __init__(
         self,
@@ -74,15 +82,16 @@ class Expiry:
         lacking = tuple(day.day for day in expired if not entry_of_expired(archive, day))
         home = cluster.call(api.GetHome())
         if home and home.place == place and not here:
-            self._require_present(home)
+            require_present(self._archive, home)
         if not archive.ids():
             archive.make_id()
-        new = api.Home(min(archive.ids(), default=UNSURE), place, lacking)
-        if here or (not (home or lacking or new.id.startswith(UNSURE)) and self._is_admin):
-            home = cluster.call(api.SetHome(new, replaces=here), busy_s=120)
+        if here:
+            if not (ids := archive.ids()):
+                raise ArchiveFailure(f"{archive.address} has gone during this run: check that it is mounted")
+            home = cluster.call(api.SetHome(api.Home(min(ids), place, lacking)), busy_s=120)
         self._chosen, self._home = home, home if home and home.place == place else None
         if self._home and (at_ms := max((day.at_ms for day in days), default=0)):
-            self._require_present(self._home)
+            require_present(self._archive, self._home)
             archive.renew_id(self._home.id, day_of(at_ms // 3600_000))
         # Those that expired into this very archive, and are gone from it.
         self.lost = [day for day in lacking if self._home and day not in self._home.elsewhere]
@@ -105,7 +114,7 @@ class Expiry:
 
     def note_aged(self, day: api.HeldDay) -> None:
         assert self._home
-        self._require_present(self._home)  # Its disk may have gone during this run.
+        require_present(self._archive, self._home)  # Its disk may have gone during this run.
         self._cluster.call(api.NoteAged(day.day, day.off_site, day.aging), busy_s=120)
 
     @cached_property
@@ -115,13 +124,6 @@ class Expiry:
         except Denied:
             return False
         return True
-
-    def _require_present(self, home: api.Home) -> None:
-        if home.id not in self._archive.ids():
-            raise ArchiveFailure(
-                f"{self._archive.address} is not the archive that was there: check that it is mounted. "
-                f"If its {IDS}/ was removed, or a new archive is to take its place, {_CHOOSE}"
-            )
 
     def obstacle(self, snapshot: Snapshot) -> str:
         """Return why a day stays, though the cluster would let it go."""
@@ -141,23 +143,31 @@ class Expiry:
         receipts = (one for one in receipts_of(snapshot, self._cluster.part) if one.hours)
         return sum(1 if one.is_stray else -1 for one in receipts) > 0
 
+    def why_taps_wait(self, day: api.HeldDay) -> str:
+        if self._chosen or not day.is_kept_by_taps:
+            return ""
+        return (
+            f"taps keep their files of {day.day} until the home archive has it, and the cluster has no home. "
+            f"If this archive is the one, {_CHOOSE}"
+        )
+
     def free_taps(self, version: api.Version) -> str:
         """If this is the home, let taps remove a copied version's files. Return why it stays for them."""
         if not self._home:
             return ""
         self._archive.sync(version.day)
-        self._require_present(self._home)  # Its disk may have gone during this run.
+        require_present(self._archive, self._home)  # Its disk may have gone during this run.
         call = api.NoteArchived(version.day, version.snapshot.manifest.digest, self._home.id)
         return self._cluster.call(call, busy_s=120)
 
-    def let_go(self, version: api.Version, entry: Entry) -> str:
+    def let_go(self, version: api.Version, entry: Entry, *, for_room: bool) -> str:
         """Let a day expire into an entry that has just been read back, or return why it stays."""
         archive, day = self._archive, version.day
         assert self._home
         if entry not in archive.standing({entry, *archive.all_entries().get(day, ())}):
             return "the archive has a later entry or life in its place, which its readers get"
         archive.sync(day)
-        self._require_present(self._home)  # Its disk may have gone during this run.
+        require_present(self._archive, self._home)  # Its disk may have gone during this run.
         files = _files_of(archive, entry)
-        self._cluster.call(api.Expire(day, version, entry.name, self._home.id, files), busy_s=120)
+        self._cluster.call(api.Expire(day, version, entry.name, self._home.id, files, for_room), busy_s=120)
         return ""

@@ -129,11 +129,6 @@ class FolderObjects:
             with suppress(NotFound), self._at(folder) as path:
                 durable.sync_folder(path)
 
-    def may_be_unmounted(self) -> bool:
-        """Whether it is an empty folder or would be made in one, as when its disk is away."""
-        with self._at("") as path:
-            return not any((path if paths.is_dir(path) else path.parent).iterdir())
-
 
 class BucketObjects:
     def __init__(self, address: str) -> None:
@@ -235,6 +230,3 @@ class BucketObjects:
 
     def sync(self, folders: Iterable[str]) -> None:
         """A bucket shows an object only once that is durable."""
-
-    def may_be_unmounted(self) -> bool:
-        return False

@@ -42,7 +42,6 @@ T = TypeVar("T")
 K = TypeVar("K")
 
 ENTRIES, BLOBS, MENDED, IDS, VERDICTS = "versions", "days", "mended", "id", "verdicts"
-UNSURE = "unsure-"  # Starts the id of an archive that was begun in what may have been a bare mount point.
 LISTING_S = 2.0  # For so long, one list of the entries serves all who ask.
 _WITHOUT_BYTES = (
     "it was archived without them. The next `archive --to` brings any that the cluster has. If it has none"
@@ -177,7 +176,7 @@ class Archive(Source):
         return sorted({name.partition(".")[0] for name in self.objects.names(IDS)})
 
     def make_id(self) -> None:
-        self.objects.create(f"{IDS}/{UNSURE * self.objects.may_be_unmounted()}{os.urandom(8).hex()}", b"")
+        self.objects.create(f"{IDS}/{os.urandom(8).hex()}", b"")
 
     def renew_id(self, id_: str, today: str) -> None:
         """Give its id a young copy, so that a rule which removes old objects leaves one."""
@@ -222,28 +221,38 @@ class Archive(Source):
         self.version(new)
         return new
 
-    def put_verdict(self, entry: Entry, word: Word) -> None:
-        """Record the operator's word on an entry's matrix, in place of any earlier one."""
+    def put_verdict(self, entry: Entry, word: Word, said_ms: int = 0) -> None:
+        """Record the operator's word on an entry's matrix, in place of any earlier one.
+
+        A word that a cluster passes on is numbered by its time, which shows later runs that it is here.
+        """
         known = self._verdicts[entry.day]
-        verdict = Verdict(max((one.number for one in known), default=0) + 1, word, entry)
+        verdict = Verdict(max([1, said_ms, *(one.number + 1 for one in known)]), word, entry)
         fence, content = fences.fence_for(verdict)
         self.objects.create(f"{BLOBS}/{content.snapshot.manifest.ref.blob}", with_checksum(fences.MANIFEST))
         self.objects.create(f"{ENTRIES}/{fence.name}", msgspec.json.encode(content))
         self.objects.create(f"{VERDICTS}/{verdict.name}", b"")
         self._verdicts[entry.day] = known | {verdict}
 
-    def words_on(self, entry: Entry) -> list[Word]:
+    def verdicts_on(self, entry: Entry) -> list[Verdict]:
         """Return what has been said of an entry's matrix, oldest first. A later version needs a new word."""
-        return [one.word for one in sorted(self._verdicts[entry.day]) if one.entry.has_matrix_of(entry)]
+        return [one for one in sorted(self._verdicts[entry.day]) if one.entry.has_matrix_of(entry)]
+
+    def words_on(self, entry: Entry) -> list[Word]:
+        return [one.word for one in self.verdicts_on(entry)]
+
+    def may_be_refused(self, day: str) -> bool:
+        """Whether a day has several lives or a verdict, which only its names have to show."""
+        return len({one.life for one in self.all_entries().get(day, ())}) > 1 or bool(self._verdicts[day])
 
     def is_set_aside(self, entry: Entry) -> bool:
         """Whether it is given only to an address that names its life."""
         return self.words_on(entry)[-1:] not in ([], [Word.CHOSEN]) and entry.life != self.life
 
     def is_withdrawn(self, day: str) -> bool:
-        """Whether the operator has said that none of a day's lives is to be read."""
-        newest = {entry.life: entry for entry in self.all_entries().get(day, ())}.values()
-        return {(*self.words_on(entry)[-1:],) for entry in newest} == {(Word.WITHDRAWN,)}
+        """Whether no life of a day stands, and the operator's last word was a withdrawal."""
+        last = max(self._verdicts[day], default=None)
+        return bool(last and last.word == Word.WITHDRAWN) and not self.standing(self.entries_of(day))
 
     def sync(self, day: str) -> None:
         self.objects.sync([f"{BLOBS}/{day}", BLOBS, MENDED, ENTRIES, IDS, VERDICTS])
@@ -256,6 +265,12 @@ class Archive(Source):
         mended = (name.rpartition("_")[0].replace("_", "/") for name in self.objects.names(MENDED))
         own = {f"{day}/{name}" for name in self.objects.names(f"{BLOBS}/{day}")}
         return own.union(blob for blob in mended if blob.startswith(f"{day}/"))
+
+    def has_blobs(self, entry: Entry, each: Callable[..., Iterable[Any]]) -> bool:
+        """Whether each blob of an entry is there. Only its lists are read."""
+        with suppress(Corrupt, NotFound):
+            return self.blobs_of(entry, each) <= self.present(entry.day)
+        return False
 
     def read_back(self, entry: Entry, each: Callable[..., Iterable[Any]]) -> int:
         """Check every byte that taking an entry back would need, and return how many those are."""

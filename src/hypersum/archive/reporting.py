@@ -35,8 +35,10 @@ def copy_and_report(
     place, troubles = _line(place_of(split_address(address)[0])), list[str]()
     cluster.call(api.NoteRun(place, ended=False), busy_s=120)
     try:
-        options = {"check": check, "expire_here": expire_here}
-        for one in copy_days(cluster, days, Archive(address), age_rule_days=age_rule_days, **options):
+        outcomes = copy_days(
+            cluster, days, Archive(address), check=check, expire_here=expire_here, age_rule_days=age_rule_days
+        )
+        for one in outcomes:
             troubles += (
                 [trouble] if (trouble := f"{one.day}: {one.error}" if one.error else one.warning) else []
             )

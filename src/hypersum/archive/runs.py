@@ -33,9 +33,10 @@ class Outcome(Struct):
     error: str = ""
     elsewhere: bool = False  # It has expired into another archive, and this one has nothing of it.
     took_caveats: bool = False  # The cluster had the day, but had forgotten a withdrawal or a doubt.
-    set_aside: list[str] = []  # The archive's lives that the operator had deleted, and this one replaces.
+    set_aside: list[str] = []  # The archive's lives that the operator had deleted as wrong.
     undecided: str = ""  # Why the archive's readers are refused the day.
     outdated: str = ""  # Set if the cluster serves a version that the archive has set aside.
+    taps_wait: str = ""  # Set if taps keep its files for a home archive, and there is none.
     aged_out: bool = False  # It has expired, and is older than the archive keeps objects.
     thinned: bool = False  # This run has taken its hours and minutes out of the archive.
     removed: bool = False  # This run has deleted it from the archive.
@@ -43,7 +44,7 @@ class Outcome(Struct):
     @property
     def warning(self) -> str:
         """What the operator must settle, though the day didn't fail."""
-        return self.undecided or self.outdated
+        return self.undecided or self.outdated or self.taps_wait
 
 
 def parse_range(days: str) -> tuple[str, str]:

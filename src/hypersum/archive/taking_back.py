@@ -13,6 +13,7 @@ from itertools import chain, count
 
 from msgspec.structs import replace
 
+from hypersum.archive.choosing import wrong_entries
 from hypersum.archive.columns import fitting_columns
 from hypersum.archive.entries import Entry
 from hypersum.archive.expiring import alike_by_name, entry_of_expired
@@ -85,6 +86,11 @@ def _take_back(
         return
     if day.has_captures:
         raise HypersumError(api.NOT_EMPTY)
+    if entry.life != archive.life and entry in wrong_entries(archive, day, archive.all_entries()[day.day]):
+        raise HypersumError(
+            "this version was deleted as wrong: take the day from an archive that has its replacement. "
+            f"To have it all the same, name {archive.life_text(entry)}"
+        )
     if is_thinned(version.snapshot):
         raise HypersumError(
             "`keep_hours_days` has thinned it, so no cluster could add a file to it: "
@@ -106,7 +112,7 @@ def _take_back(
         snapshot = writer.snapshot(replace(version.snapshot, version=number), signers)
         version = replace(version, snapshot=snapshot, taken_from=entry.name)
         call = api.TakeBack(day.day, version, day.last_version, day.off_site)
-        cluster.call(replace(call, source=source, is_chosen=entry.life == archive.life), busy_s=120)
+        cluster.call(replace(call, source=source), busy_s=120)
     outcome.version, outcome.copied_bytes = number, sum(writer.sizes)
 
 

@@ -1,4 +1,4 @@
-"""`tap`, `token`, `delete`, `salvage` and `discard`."""
+"""`tap`, `token`, `salvage` and `discard`."""
 
 import re
 from enum import StrEnum
@@ -11,7 +11,6 @@ from msgspec.structs import astuple
 from hypersum.cli import tap_setup
 from hypersum.cli.common import (
     Day,
-    DayOrRange,
     Json,
     Store,
     connect,
@@ -24,8 +23,7 @@ from hypersum.cli.common import (
     time_text,
 )
 from hypersum.cli.making import Mirror, Writers
-from hypersum.errors import HypersumError, NotFound
-from hypersum.paths import is_dir
+from hypersum.errors import HypersumError
 from hypersum.periods import DAY_S, parse_day
 
 SALVAGE_PATIENCE_S = 600.0
@@ -177,75 +175,6 @@ def withdraw(name: Name, day: Day, store: Store) -> None:
     connect(store).call(api.WithdrawSignOff(name, parse_day(day)))
 
 
-def delete(
-    day: DayOrRange,
-    store: Store,
-    captures: Annotated[bool, typer.Option("--captures", help="Delete only the stored captures.")] = False,
-    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only say what would go.")] = False,
-    give_up: Annotated[
-        bool, typer.Option("--give-up", help="Delete a day that lost data keeps from being published.")
-    ] = False,
-    yes: Annotated[bool, typer.Option("--yes", help="Go ahead, though the range has several days.")] = False,
-    as_json: Json = False,
-) -> None:
-    """Delete a day from a folder or a cluster. A cluster refuses while any of it is unpublished."""
-    if is_dir(store):
-        if captures or give_up:
-            raise HypersumError(
-                f"{store} is a folder, which deletes only whole days: leave out --captures and --give-up"
-            )
-        return _delete_from_folder(day, store, dry_run=dry_run, yes=yes, as_json=as_json)
-    from hypersum.analysis.shared.threads import each
-    from hypersum.protocol import api
-
-    cluster = connect(store)
-    days = cluster.days_in(day, 120)
-    reads = captures and not dry_run  # The matrices are read first, which may take far longer than the rest.
-    if reads or len(days) > 1:  # So that one unpublished day stops all of them.
-        each(lambda one: cluster.call(api.Delete(one, captures, True, give_up), busy_s=120), days, 16)
-    if not (yes or dry_run):
-        _require_one(days, "the captures of " * captures)
-    busy_s = 3600 if reads else 120
-    parts = each(lambda d: cluster.call(api.Delete(d, captures, dry_run, give_up), busy_s=busy_s), days, 16)
-    gone = api.Deletion(*map(sum, zip(*map(astuple, parts), strict=True)))
-    day = days[0] if len(days) == 1 else f"{len(days):,} days from {days[0]} to {days[-1]}"
-    if as_json:
-        return print_json(gone)
-    sizes = [
-        "" if gone.unmeasured_days else f" ({size_text(n)})" for n in (gone.capture_bytes, gone.matrix_bytes)
-    ]
-    verb, receipts = "would delete" if dry_run else "deleted", count_text(gone.captures, "receipt")
-    print(
-        f"{day}: {verb} the captures of {receipts}{sizes[0]}"
-        + ("" if captures else f" and the matrices{sizes[1]}")
-        + (", of a size that no audit has measured yet" if gone.unmeasured_days else "")
-    )
-
-
-def _require_one(days: list[str], what: str = "") -> None:
-    if len(days) > 1:
-        raise HypersumError(
-            f"this would delete {what}{len(days):,} days for good, from {min(days)} to {max(days)}, "
-            "so nothing was deleted: add --yes if you mean that, or --dry-run to see what would go"
-        )
-
-
-def _delete_from_folder(text: str, folder: Path, *, dry_run: bool, yes: bool, as_json: bool) -> None:
-    from hypersum import build
-
-    first, dots, last = text.partition("..")
-    first, last = parse_day(first), parse_day(last if dots else first)
-    if not (yes or dry_run or first == last):
-        _require_one(list(build.delete(folder, first, last, dry_run=True)))
-    if not (days := build.delete(folder, first, last, dry_run=dry_run)):
-        raise NotFound(f"{folder} has no captures of {text}: see `hypersum days`")
-    if as_json:
-        return print_json({"captures": sum(days.values())})
-    for day, receipts in days.items():
-        verb = "would delete" if dry_run else "deleted"
-        print(f"{day}: {verb} the matrices and {count_text(receipts, 'receipt')}")
-
-
 def salvage(day: Day, store: Store, as_json: Json = False) -> None:
     """Add up what is left of a day that has lost captures, for --so-far. It isn't published."""
     from hypersum.protocol import api
@@ -303,7 +232,6 @@ def discard(
 
 
 def register(app: typer.Typer) -> None:
-    app.command()(delete)
     app.command()(salvage)
     app.command()(discard)
     tap = typer.Typer(help="Set taps up, and say who must sign a day off.", no_args_is_help=True)

@@ -17,9 +17,9 @@ def read_status(
     return status
 
 
-def held_days(cluster: Requester) -> list[api.HeldDay]:
+def held_days(cluster: Requester, *, for_room: bool = False) -> list[api.HeldDay]:
     """Return every day of which the cluster has a record."""
     days = list[api.HeldDay]()
-    while more := cluster.call(api.ListVersions(days[-1].day if days else None)):
+    while more := cluster.call(api.ListVersions(days[-1].day if days else None, for_room)):
         days += more
     return days

@@ -182,7 +182,7 @@ class Coordinator:
             api.GetDay: days.get_day,
             api.FindManifest: days.find_manifest,
             api.ListReceipts: days.list_receipts,
-            api.Publish: partial(archiving.publish, days.publish),
+            api.Publish: days.publish,
             api.Rebuild: days.rebuild,
             api.Retract: retracting.retract,
             api.ListRetracted: retracting.list_retracted,

@@ -113,7 +113,7 @@ def require_separable(day: Day, ledger: Ledger, files: Collection[Retracted]) ->
     if not day.keeps_all and (cause := sifting.obstacle(day, ledger, gone)):
         raise HypersumError(
             f"{day.day} can't be added up again, since some of its captures have expired, and {cause}. "
-            "If its taps still have the right files, you can delete the day and send those again"
+            "If its taps still have the right files, you can `delete --wrong` the day and send those again"
         )
     receipts = [ledger.receipts[at] for at in sorted(gone)]
     # Releases 0.8.0 and 0.9.0 left packets out of one file that another had. A longer copy inherits that.

@@ -1,10 +1,11 @@
-"""What the catalog remembers for archives: the versions that were replaced, and runs that failed."""
+"""What the catalog remembers for archives: the versions that were wrong, and runs that failed."""
 
 from collections.abc import Iterable, Mapping
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from hypersum.archive.entries import Entry
 from hypersum.control.state.term import Term
 from hypersum.plan import records
 from hypersum.plan.day import Day
@@ -13,6 +14,7 @@ from hypersum.protocol import api
 PREFIX = "archive-"
 HOME, VERSIONS, RUNS = f"{PREFIX}home", f"{PREFIX}versions/", f"{PREFIX}runs"
 KEPT_VERSIONS = 64  # Of a day. An archive that ends with an older one needs `archive --choose`.
+KEPT_WRONG = 4 * KEPT_VERSIONS
 KEPT_PLACES = 16
 SHOWN_S = 26 * 3600  # So that a daily job's failure is always shown, and a mistyped address isn't for long.
 # A day stays so long after a tap has last asked about it, so that a daily `send` finds it too.
@@ -26,9 +28,12 @@ class _Versions(Struct, frozen=True, omit_defaults=True):
 
     given: tuple[bytes, ...] = ()  # Runs have been told of them, or the day has come back from them.
     since: int = 0  # The `Day.last_deletion` that those have followed.
-    discarded: tuple[bytes, ...] = ()  # The operator has deleted them while they were whole.
-    is_vouched: bool = False  # Since that deletion, the operator has published the day or chosen its life.
-    replaced: tuple[bytes, ...] = ()  # They were discarded, and their replacement has left the cluster too.
+    wrong: tuple[api.Wrong, ...] = ()
+    # Only release 0.10.0 wrote these three: those that were deleted while whole, whether the operator has
+    # published the day since, and those whose replacement has left the cluster too.
+    discarded: tuple[bytes, ...] = ()
+    is_vouched: bool = False
+    replaced: tuple[bytes, ...] = ()
     archived: bytes = b""  # The last that the home is known to have whole.
     home: str = ""  # The id of that home.
     asked_s: float = 0  # About when a tap last asked if it is archived, or when it was, if that is later.
@@ -39,6 +44,13 @@ def _joined(*groups: Iterable[bytes]) -> tuple[bytes, ...]:
     return tuple(dict.fromkeys(digest for group in groups for digest in group))[-KEPT_VERSIONS:]
 
 
+def _upgraded(own: _Versions, day: Day) -> _Versions:
+    """What an operator had replaced under release 0.10.0 stays so. The taps' sign-offs are no such word."""
+    is_replaced = own.is_vouched and own.since == day.last_deletion and day.publication
+    wrong = (api.Wrong(digest, 0) for digest in _joined(own.replaced, own.discarded if is_replaced else ()))
+    return replace(own, wrong=(*wrong, *own.wrong), discarded=(), is_vouched=False, replaced=())
+
+
 class Versions:
     """Knows exactly which archived matrices a deletion meant, whatever an archive calls their lives."""
 
@@ -46,16 +58,18 @@ class Versions:
         self._term = term
         own = {key.removeprefix(VERSIONS): data for key, data in entries.items() if key.startswith(VERSIONS)}
         self._days = {day: records.decode(data, _Versions) for day, data in own.items()}
+        # Whether some archive may have a day, so that an operator may be relying on it.
+        self.has_archives = any(one.given or one.archived for one in self._days.values())
 
     def _of(self, day: Day) -> _Versions:
         own = self._days.get(day.day, _Versions())
-        if own.since == day.last_deletion:
-            return own
-        return replace(own, given=(), since=day.last_deletion, is_vouched=False)
+        own = _upgraded(own, day) if own.discarded or own.replaced else own
+        return own if own.since == day.last_deletion else replace(own, given=(), since=day.last_deletion)
 
     def _put(self, day: Day, new: _Versions) -> None:
-        if new != self._of(day):
+        if new != self._days.get(day.day, _Versions(since=new.since)):
             self._days[day.day] = new
+            self.has_archives |= bool(new.given)
             self._term.commits.stage({VERSIONS + day.day: new})
 
     def give(self, day: Day) -> None:
@@ -96,39 +110,30 @@ class Versions:
         asked_s = self._of(day).asked_s
         return FOR_TAPS if asked_s and self._term.now_s() < asked_s + KEPT_FOR_TAPS_S else ""
 
-    def discard(self, day: Day) -> None:
-        """Note the operator's word that none of the day's versions so far is to outlast a replacement."""
-        own, kept = self._of(day), (one.manifest.digest for one in day.snapshots if one.version)
-        discarded = _joined(own.discarded, day.mended, kept, own.given)
-        replaced = self.replaced_by(day) if own.given else own.replaced  # Else no archive has it.
-        self._put(day, replace(own, discarded=discarded, replaced=replaced))
+    def wrong(self, day: Day) -> tuple[api.Wrong, ...]:
+        return self._of(day).wrong
 
-    def vouch(self, day: Day) -> None:
-        """Note the operator's word that the day as it is now is whole."""
-        if (own := self._of(day)).discarded:
-            self._put(day, replace(own, is_vouched=True))
-
-    def take_back(self, day: Day, source: bytes, *, is_chosen: bool) -> None:
-        """Taking a deleted day back undoes its deletion, unless the operator has chosen that life instead."""
+    def note_deleted(self, day: Day, *, is_wrong: bool) -> None:
+        """Note that a day, as it was, has been deleted. Only if it was wrong does that concern an archive."""
         own = self._of(day)
-        discarded = tuple(one for one in own.discarded if one != source and is_chosen)
-        replaced = tuple(one for one in own.replaced if one != source)
-        self._put(day, _Versions(_joined(own.given, [source]), own.since, discarded, is_chosen, replaced))
+        if is_wrong:
+            # Runs of earlier releases, and those that a restore has forgotten, are not among the `given`.
+            kept = _joined(day.mended, (one.manifest.digest for one in day.snapshots if one.version))
+            entries = filter(None, map(Entry.parse, (day.taken_from, day.off_site)))
+            digests = dict.fromkeys((*kept, *own.given, *(bytes.fromhex(one.digest) for one in entries)))
+            said_ms = max([int(self._term.now_s() * 1000), *(one.said_ms + 1000 for one in own.wrong)])
+            earlier = (one for one in own.wrong if one.digest not in digests)
+            wrong = *earlier, *(api.Wrong(digest, said_ms) for digest in digests)
+            own = replace(own, wrong=wrong[-KEPT_WRONG:])
+        self._put(day, own)
 
-    def replaced_by(self, day: Day) -> tuple[bytes, ...]:
-        """Return those that were discarded, once the operator or all the listed taps have called it whole.
-
-        A late file that merely fell due is no replacement for a day that was deleted to make room.
-        """
-        own, listed = self._of(day), self._term.state.listed_taps
-        is_whole = own.discarded and (
-            own.is_vouched or (listed and day.expected_taps(listed) <= {*day.signed_off})
+    def take_back(self, day: Day, source: bytes, entry: str) -> None:
+        """Note that the day has come back from an entry with this manifest, which is then not wrong."""
+        own, origin = self._of(day), Entry.parse(entry)
+        wrong = tuple(
+            one for one in own.wrong if one.digest not in (source, origin and bytes.fromhex(origin.digest))
         )
-        return _joined(own.replaced, own.discarded) if is_whole and day.publication else own.replaced
-
-    def expire(self, day: Day) -> None:
-        """An expired day forgets how it was published, so that is settled now."""
-        self._put(day, replace(self._of(day), discarded=(), replaced=self.replaced_by(day)))
+        self._put(day, _Versions(_joined(own.given, [source]), own.since, wrong))
 
 
 class _Run(Struct, frozen=True, omit_defaults=True):

@@ -129,24 +129,37 @@ class Archiving:
     async def delete(
         self, carry_out: Callable[[api.Delete], Awaitable[api.Deletion]], call: api.Delete
     ) -> api.Deletion:
-        """Have a day deleted, and note that for archives. To clear a damaged day rejects nothing of it."""
+        """Have a day deleted. One that an archive should have goes only by expiring, or on a word."""
         before = self._index.day(call.day)
-        is_whole = before.receipts and not (call.give_up or self._redundancy.usage(before).lost_count)
-        is_plain = before.receipts and not (call.give_up or call.dry_run or call.captures_only)
-        if is_plain and not is_whole and self._redundancy.loss(call.day) is None:  # It may just be mended.
-            raise Busy(f"the copies of {call.day} are being counted first")
+        if call.captures_only and (call.wrong or call.unarchived):
+            raise HypersumError("--wrong and --unarchived delete a whole day: leave out --captures")
+        has_word = call.captures_only or call.give_up or call.wrong or call.unarchived
+        if expires := not has_word and self._must_expire(before):
+            if not self._home:
+                raise HypersumError(
+                    f"{call.day} stays, since no home archive can show that it has the day: run `hypersum "
+                    f"archive all --to ARCHIVE --expire-here` once, and try again. {api.OTHER_DELETIONS}"
+                )
+            if not call.dry_run:
+                raise HypersumError(
+                    f"{call.day} stays until it has been read back from {self._home.place}, "
+                    f"as `hypersum delete {call.day}` does. {api.OTHER_DELETIONS}"
+                )
         deletion = await carry_out(call)
-        if is_whole and not (call.dry_run or call.captures_only):
-            self._versions.discard(before)
-        return deletion
+        if not (call.dry_run or call.captures_only):
+            self._versions.note_deleted(before, is_wrong=call.wrong)
+        return replace(deletion, expiring_days=int(expires))
 
-    async def publish(
-        self, carry_out: Callable[[api.Publish], Awaitable[api.Goal]], call: api.Publish
-    ) -> api.Goal:
-        """Have a day published, and note that it then stands for what was deleted of it."""
-        goal = await carry_out(call)
-        self._versions.vouch(self._index.day(call.day))
-        return goal
+    def _must_expire(self, day: Day) -> bool:
+        """A day that has lost packets for good can't be copied, and is deleted to make way for a copy."""
+        if not (day.receipts and (self._home or self._versions.has_archives)):
+            return False
+        found = self._redundancy
+        if not found.usage(day).needs_archive or found.has_lost_only_bytes(day):
+            return True
+        if found.loss(day.day) is None:  # It may just have been mended.
+            raise Busy(f"the copies of {day.day} are being counted first")
+        return False
 
     async def take_taps(self, call: api.TakeTaps) -> list[api.Tap]:
         term = self._term
@@ -167,7 +180,7 @@ class Archiving:
         return self._home
 
     async def set_home(self, call: api.SetHome) -> api.Home:
-        return self._home if self._home and not call.replaces else self._put_home(call.home)
+        return self._put_home(call.home)
 
     def _put_home(self, home: api.Home) -> api.Home:
         self._home = home
@@ -176,7 +189,8 @@ class Archiving:
 
     def list_versions(self, call: api.ListVersions) -> Steps[list[api.HeldDay]]:
         def held(name: str) -> api.HeldDay:
-            return replace(self._held(self._index.day(name)), at_ms=int(self._term.now_s() * 1000))
+            found = self._held(self._index.day(name), for_room=call.for_room)
+            return replace(found, at_ms=int(self._term.now_s() * 1000))
 
         def names(one: api.HeldDay) -> int:
             """A version repeats the marks."""
@@ -202,11 +216,12 @@ class Archiving:
             signed_s={tap: signed_s.get(tap, 0) for tap in day.signed_off},
         )
 
-    def _held(self, day: Day) -> api.HeldDay:
+    def _held(self, day: Day, *, for_room: bool = False) -> api.HeldDay:
         marks = self._marks(day)
         held = api.HeldDay(day.day, day.last_version, day.receipts > 0, day.off_site, marks=marks)
         is_archived = self._versions.is_archived(day, self._home_id)
-        held = replace(held, replaces=self._versions.replaced_by(day), is_archived=is_archived)
+        held = replace(held, wrong=self._versions.wrong(day), is_archived=is_archived)
+        held = replace(held, is_kept_by_taps=bool(self._versions.why_kept(day)))
         self._versions.give(day)
         if not (own := day.publication):
             lacks_marks = bool(day.off_site) and day.erased is None
@@ -218,8 +233,8 @@ class Archiving:
         signed_off = day.signed_off if day.published == day.receipts else ()  # Else some are for later files.
         # One that was taken back is kept as long as a new one.
         since_s = max(start_s(day.day) + DAY_S, day.first_received_s if day.taken_from else 0)
-        is_old = 0 < state.settings.keep_days * DAY_S < self._term.now_s() - since_s
-        stays = self._why_kept(day) if is_old else ""
+        is_old = for_room or 0 < state.settings.keep_days * DAY_S < self._term.now_s() - since_s
+        stays = self._why_kept(day, for_room=for_room) if is_old else ""
         may_expire, is_lost = is_old and not stays, self._redundancy.usage(day).needs_archive
         until_heard = () if may_expire else marks.until_heard
         return replace(
@@ -235,17 +250,21 @@ class Archiving:
             stays=stays,
         )
 
-    def _why_kept(self, day: Day) -> str:
+    def _why_kept(self, day: Day, *, for_room: bool) -> str:
         if day.published < day.receipts or day.awaited:
             return "a newer version is on its way"
-        if day.expired < day.receipts:
+        if for_room and self._term.now_s() < start_s(day.day) + DAY_S:
+            return "it hasn't ended, and once expired would refuse the rest of its files"
+        if for_room and day.owes_table and day.expired < day.receipts:
+            return "its bytes and services are still being added up"
+        if not for_room and day.expired < day.receipts:
             return "its captures are still kept"
-        if not self._term.may_expire:
+        if not (for_room or self._term.may_expire):
             return "the nodes don't agree on the time or the settings"
         return self._versions.why_kept(day)
 
     async def expire(self, call: api.Expire) -> None:
-        held = self._held(self._index.day(call.day))
+        held = self._held(self._index.day(call.day), for_room=call.for_room)
         if held.off_site == call.entry:  # Another run came first.
             return
         if not held.may_expire or held.version != call.version:
@@ -253,7 +272,6 @@ class Archiving:
         if not (home := self._home) or home.id != call.archive:
             raise HypersumError(f"{call.day} stays, since days now expire into another archive")
         self._rounds.forget(call.day)
-        self._versions.expire(self._index.day(call.day))
         self._index.expire(call.day, call.entry, call.files)
         if call.day in home.elsewhere:
             self._put_home(replace(home, elsewhere=tuple(day for day in home.elsewhere if day != call.day)))
@@ -316,8 +334,8 @@ class Archiving:
         if call.mends:
             day = _mended(day, snapshot, term.now_s())
         else:
-            self._versions.take_back(day, call.source, is_chosen=call.is_chosen)
             require_known(name, self._index.retractions.standing(name), manifest.retracted)
+            self._versions.take_back(day, call.source, call.version.taken_from)
             self._index.retractions.take(name, manifest.retracted)
             self._index.retractions.save()
             day = replace(day, doubtful=day.doubtful or self._doubts.covers_copy(day, manifest.created_s))

@@ -102,7 +102,7 @@ class Losses:
         return api.Salvaged(day.publication.version if day.publication else 0, included, lost, partial)
 
     async def delete(self, call: api.Delete) -> api.Deletion:
-        if (day := self._index.day(call.day)).off_site and call.give_up:  # Its archive is lost.
+        if (day := self._index.day(call.day)).off_site and (call.give_up or call.wrong):
             if not call.dry_run:
                 self._index.put(day.after_deletion(day.deleted, self._now_s()))
             return api.Deletion(0, 0, 0)

@@ -109,6 +109,13 @@ class Version(Struct, frozen=True, omit_defaults=True):
 Aging = Literal["", "thin", "remove"]
 
 
+class Wrong(Struct, frozen=True, array_like=True):
+    """A version that the operator has deleted as wrong."""
+
+    digest: bytes  # Of its manifest, or of an entry that has it.
+    said_ms: int  # When that was. It is 0 if release 0.10.0 took a later publication for that word.
+
+
 class HeldDay(Struct, frozen=True, omit_defaults=True):
     day: str
     last_version: int = 0
@@ -131,8 +138,9 @@ class HeldDay(Struct, frozen=True, omit_defaults=True):
     )
     at_ms: int = 0  # When all this was so, by the cluster's clock.
     off_site_files: bytes = b""  # As in `Day`.
-    replaces: tuple[bytes, ...] = ()  # The manifests' digests of the deleted versions that it stands for.
+    wrong: tuple[Wrong, ...] = ()
     is_archived: bool = False  # The home has its newest version, which has all its captures.
+    is_kept_by_taps: bool = False  # Some have lately asked whether it is.
     aging: Aging = ""  # What the settings ask of the home for this expired day, and no run has finished.
     is_removed: bool = False  # By `keep_archived_days`.
 
@@ -147,8 +155,11 @@ class Home(Struct, frozen=True, omit_defaults=True):
 
 TAKEN_BACK = "back-"  # Starts the last part of the names of such a day's blobs.
 NOT_EMPTY = (
-    "the cluster has other captures of this day: keep those files, `publish` and `delete` the day, "
+    "the cluster has other captures of this day: keep those files, `publish` the day, `delete --wrong` it, "
     "take it back, and send them again"
+)
+OTHER_DELETIONS = (
+    "If the day is wrong, add --wrong, and archives set it aside too. To do without a copy, add --unarchived"
 )
 
 
@@ -157,6 +168,7 @@ class ListVersions(Call[list[HeldDay]], frozen=True):
 
     role = "read"
     after: Day | None = None
+    for_room: bool = False  # Tell which may expire now, whatever `keep_days` and `keep_captures_s` say.
 
 
 class GetHome(Call[Home | None], frozen=True):
@@ -185,10 +197,9 @@ class NoteAged(Call[None], frozen=True):
 
 
 class SetHome(Change[Home], frozen=True):
-    """Return the home that then stands."""
+    """Make an archive the home, on the operator's word."""
 
     home: Home
-    replaces: bool = False  # Otherwise an earlier one stays.
 
     @property
     def subject(self) -> tuple[str, ...]:
@@ -202,6 +213,7 @@ class Expire(MatrixChange[None], frozen=True):
     entry: Name
     archive: str = ""  # The id of its `Home`.
     files: Annotated[bytes, Meta(max_length=32)] = b""  # For `Day.off_site_files`.
+    for_room: bool = False  # As in `ListVersions`.
 
 
 class HoldBlobs(Call[str], frozen=True):
@@ -231,7 +243,6 @@ class TakeBack(MatrixChange[None], frozen=True):
     off_site: str
     mends: bytes = b""  # Or the day isn't empty, and this is the manifest's digest of its damaged equal.
     source: Annotated[bytes, Meta(max_length=32)] = b""  # The digest of the manifest that it is a copy of.
-    is_chosen: bool = False  # The operator has named its life.
 
 
 class TakeTaps(Change[list[Tap]], frozen=True):

@@ -98,6 +98,7 @@ class Deletion(Struct, frozen=True):
     capture_bytes: int
     matrix_bytes: int
     unmeasured_days: int = 0  # No audit has found their sizes yet, as just after a restore.
+    expiring_days: int = 0  # They go only into the home archive, so only a dry run counts any.
 
 
 class LostCapture(Struct, frozen=True):
@@ -185,6 +186,8 @@ class Delete(Change[Deletion], frozen=True):
     captures_only: bool = False
     dry_run: bool = False
     give_up: bool = False  # Even its unpublished captures, if a loss stops its publication.
+    wrong: bool = False  # Archives are to set its versions aside too.
+    unarchived: bool = False  # It goes though no archive may have it.
 
     @property
     def subject(self) -> tuple[str, ...]:

@@ -1,0 +1,49 @@
+"""What `delete` does in the home archive: it reads a day back before it goes, or withdraws a wrong one."""
+
+from collections.abc import Collection
+
+from hypersum.archive.choosing import set_aside_wrong
+from hypersum.archive.copying import copy_days
+from hypersum.archive.expiring import require_present
+from hypersum.archive.objects import require_place
+from hypersum.archive.reading import Archive
+from hypersum.client.cluster import Cluster
+from hypersum.client.status import held_days
+from hypersum.errors import HypersumError
+from hypersum.protocol import api
+
+
+def _opened(home: api.Home) -> Archive:
+    require_present(archive := Archive(require_place(home.place)), home)
+    return archive
+
+
+def expire_for_room(cluster: Cluster, home: api.Home, days: Collection[str]) -> None:
+    """Let these days expire now. Raise if any stays, as all do if the home has nothing of one."""
+    try:
+        entries = (archive := _opened(home)).all_entries()
+    except HypersumError as error:
+        raise HypersumError(
+            f"nothing was deleted, since this machine can't read the home archive: {error}. "
+            f"{api.OTHER_DELETIONS}"
+        ) from error
+    # To copy it unasked would keep for good what the operator may want to be rid of.
+    if lacking := sorted(day for day in days if day not in entries):
+        raise HypersumError(
+            f"nothing was deleted, since {archive.address} lacks {lacking[0]}: run `hypersum archive` to it "
+            f"first. {api.OTHER_DELETIONS}"
+        )
+    if staying := [one for one in copy_days(cluster, "all", archive, for_room=days) if not one.expired]:
+        first = staying[0]
+        count = f"{len(staying):,} of {len(days):,} days stay. " * (len(days) > 1)
+        reason = first.error or first.stays or "it has changed meanwhile"
+        raise HypersumError(f"{count}{first.day} stays, since {reason}. {api.OTHER_DELETIONS}")
+
+
+def withdraw_wrong(cluster: Cluster, home: api.Home, days: Collection[str]) -> None:
+    """Tell the home that these days have been deleted as wrong, as its next run would."""
+    archive, names = _opened(home), set(days)
+    entries = archive.all_entries()
+    for day in held_days(cluster):
+        if day.day in names and set_aside_wrong(archive, day, entries.get(day.day, ())):
+            archive.sync(day.day)

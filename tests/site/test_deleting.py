@@ -1,0 +1,231 @@
+"""`delete` in a cluster that has archives: for room, or because the day is wrong."""
+
+import re
+from contextlib import suppress
+from types import SimpleNamespace
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from hypersum.archive.choosing import choose, withdraw
+from hypersum.archive.reading import Archive, Undecided
+from hypersum.control.calls import archive_records
+from hypersum.errors import HypersumError, Refused
+from hypersum.plan import records
+from hypersum.plan.day import Day, Snapshot
+from hypersum.plan.manifest import Part
+from hypersum.plan.stored import Ref
+from hypersum.protocol import api
+from tests.client.commands import cells_of, run
+from tests.site.archives import Site, is_sound, undecided_lives
+
+DAY, NEXT = "2026-05-01", "2026-05-02"
+
+
+@pytest.fixture
+def site(start_cluster):
+    return Site(lambda count, **settings: start_cluster(count, **settings | {"keep_days": 1}))
+
+
+@pytest.fixture
+def home(tmp_path):
+    return tmp_path / "home"
+
+
+def delete(site, *words, code=0, days=DAY):
+    return run("delete", days, *words, "--store", site.store, code=code)
+
+
+def cron(site, place, days="all"):
+    return run("archive", days, "--to", place, "--store", site.store)
+
+
+def is_kept(site, day=DAY):
+    return site.call(api.GetDay(day)).receipts > 0
+
+
+def life_of(place, at=0):
+    return f"{place}#{sorted(Archive(place).entries_of(DAY), key=lambda one: one.written_ms)[at].life}"
+
+
+def test_a_day_that_is_deleted_for_room_expires_so_no_late_file_takes_its_place(site, home):
+    whole = site.send(DAY, 1, 2)
+    site.send(NEXT, 1)
+    site.archive(DAY, home, expire_here=True)
+    whole += site.send(DAY, 3)  # No run has copied this.
+    assert f"lacks {NEXT}" in delete(site, "--yes", days=f"{DAY}..{NEXT}", code=1).err
+    assert "would expire" in delete(site, "--dry-run").out and is_kept(site)
+    with pytest.raises(HypersumError, match="read back"):
+        site.call(api.Delete(DAY))
+    assert f"expired into {home}" in delete(site).out
+    assert not is_kept(site) and is_kept(site, NEXT)
+    with pytest.raises(Refused, match="expired"):
+        site.send(DAY, 4)
+    site.call(api.SignOff("tap4", DAY))
+    cron(site, home)
+    assert cells_of(home, DAY) == cells_of(site.store, DAY) == whole
+    site.take_back(DAY, home)
+    whole += site.send(DAY, 4)
+    cron(site, home)
+    assert cells_of(home, DAY) == whole
+
+
+def test_it_is_read_back_first(site, home):
+    cells = site.send(DAY, 1)
+    site.archive(DAY, home, expire_here=True)
+    disk = home.rename(home.with_name("disk"))
+    home.mkdir()
+    assert "mounted" in delete(site, code=1).err and is_kept(site) and not list(home.iterdir())
+    disk.rename(home)
+    tile = min((home / "days" / DAY).glob("*.tile-*"))
+    tile.write_bytes(bytes(tile.stat().st_size))
+    delete(site)
+    assert cells_of(home, DAY) == cells and is_sound(home, DAY)
+
+
+def test_without_a_home_or_before_its_end_it_stays(today, site, home):
+    site.send(DAY, 1)
+    site.send(today, 1)
+    cron(site, home)
+    site.restart(lambda _: None)
+    assert "--expire-here" in delete(site, code=1).err and is_kept(site)
+    site.archive(DAY, home, expire_here=True)
+    assert "hasn't ended" in delete(site, days=today, code=1).err and is_kept(site, today)
+    delete(site, "--unarchived", days=today)
+    assert not is_kept(site, today) and not site.archive(DAY, home).set_aside and cells_of(home, today)
+
+
+@pytest.mark.parametrize("is_taken_back", [False, True])
+def test_a_plain_run_puts_back_the_blobs_that_an_entry_has_lost(site, home, is_taken_back):
+    cells = site.send(DAY, 1)
+    site.archive(DAY, home)
+    if is_taken_back:
+        delete(site, "--unarchived")
+        site.take_back(DAY, home)
+        site.archive(DAY, home)
+    min((home / "days" / DAY).glob("*.tile-*")).unlink()
+    assert site.archive(DAY, home).copied_bytes
+    assert cells_of(home, DAY) == cells and is_sound(home, DAY)
+    assert not site.archive(DAY, home).copied_bytes
+
+
+@pytest.mark.parametrize("state", ["kept", "expired", "thinned"])
+def test_a_wrong_day_leaves_the_home_at_once_and_another_archive_at_its_next_run(site, home, tmp_path, state):
+    site.send(DAY, 1, 2)
+    site.archive(DAY, second := tmp_path / "second")
+    site.archive(DAY, home, expire_here=True)
+    site.send_today()
+    if state != "kept":
+        delete(site)
+    if state == "thinned":
+        site.set_policy(keep_hours_days=1)
+        assert site.archive(DAY, home).thinned
+    delete(site, "--wrong")
+    assert "set aside" in cron(site, second).out
+    for place in home, second:
+        with pytest.raises(Undecided, match="withdrawn"):
+            cells_of(place, DAY)
+        assert not cron(site, place).err
+    right = site.send(DAY, 1)
+    for place in home, second:
+        assert not cron(site, place).err and cells_of(place, DAY) == right
+
+
+def test_of_a_choice_and_a_deletion_the_later_stands(site, home):
+    cells = site.send(DAY, 1)
+    site.archive(DAY, home, expire_here=True)
+    withdraw(Archive(home), DAY)
+    for _ in range(2):
+        choose(Archive(life_of(home)), DAY)
+        cron(site, home)
+        assert cells_of(home, DAY) == cells
+        if not is_kept(site):
+            site.take_back(DAY, home)
+        delete(site, "--wrong")
+        with pytest.raises(Undecided, match="withdrawn"):
+            cells_of(home, DAY)
+
+
+@pytest.mark.parametrize("chooses", [False, True])
+def test_the_advice_of_a_refused_take_back_ends_with_the_whole_day(site, home, chooses):
+    whole = site.send(DAY, 1, 2)
+    site.archive(DAY, home, expire_here=True)
+    delete(site, "--unarchived")
+    late = site.send(DAY, 3, size=10)
+    cron(site, home)
+    if chooses:
+        choose(Archive(life_of(home)), DAY)
+    advice = run("archive", DAY, "--from", life_of(home), "--store", site.store, code=1).err
+    for step in re.findall("`([^`]+)`", advice):
+        run(*step.split(), DAY, "--store", site.store)
+        cron(site, home)
+        with suppress(*[Undecided] * (step == "publish" and not chooses)):
+            assert cells_of(home, DAY) == whole
+    site.take_back(DAY, home)
+    cron(site, home)
+    assert cells_of(home, DAY) == cells_of(site.store, DAY) == whole
+    site.send(DAY, 3, size=10)
+    assert not cron(site, home).err and cells_of(home, DAY) == whole + late
+
+
+def test_each_run_and_health_name_a_refused_day_that_the_cluster_no_longer_has(site, home):
+    site.send(NEXT, 1)
+    for seed in 1, 2:
+        site.send(DAY, seed)
+        site.archive(DAY, home, expire_here=True)
+        delete(site, "--unarchived")
+    for days in "all", NEXT:
+        assert f"{DAY} has several lives" in cron(site, home, days).err
+        assert DAY in site.call(api.GetStatus()).archive_troubles[str(home)]
+    choose(Archive(undecided_lives(home, DAY)[0]), DAY)
+    assert not cron(site, home).err and not site.call(api.GetStatus()).archive_troubles
+
+
+def test_a_day_that_an_earlier_release_took_back_gives_way_to_its_correction(site, home):
+    def without_source(call, ask=site.client.call, **options):
+        return ask(replace(call, source=b"") if isinstance(call, api.TakeBack) else call, **options)
+
+    site.send(DAY, 1, 2)
+    site.archive(DAY, home)
+    site.call(api.Delete(DAY, unarchived=True))
+    with patch.object(site.client, "call", without_source):
+        site.take_back(DAY, home)
+    cron(site, home)
+    delete(site, "--wrong")
+    right = site.send(DAY, 1)
+    assert not cron(site, home).err and cells_of(home, DAY) == right
+
+
+def test_no_run_copies_to_an_address_that_names_a_life(site, home):
+    site.send(DAY, 1)
+    site.archive(DAY, home)
+    assert "leave out #" in run("archive", DAY, "--to", life_of(home), "--store", site.store, code=1).err
+
+
+def day_of_versions(*digests, **fields):
+    parts = (Part(Ref("", (), 0, 0), digest) for digest in digests)
+    return Day(DAY, 1, snapshots=tuple(Snapshot(part, 1, 1, 1, 0.0) for part in parts), **fields)
+
+
+def versions_with(**record):
+    term = SimpleNamespace(now_s=lambda: 5, commits=SimpleNamespace(stage=lambda _: None))
+    return archive_records.Versions(term, {archive_records.VERSIONS + DAY: records.encode(record)})
+
+
+@pytest.mark.parametrize(
+    ("is_vouched", "deleted", "wrong"), [(True, 7, [b"a", b"b"]), (False, 7, [b"a"]), (True, 9, [b"a"])]
+)
+def test_what_an_operator_replaced_under_0_10_stays_replaced(is_vouched, deleted, wrong):
+    versions = versions_with(since=7, replaced=[b"a"], discarded=[b"b"], is_vouched=is_vouched)
+    day = day_of_versions(b"c", deleted=deleted)
+    assert [one.digest for one in versions.wrong(day)] == wrong
+    versions.note_deleted(day, is_wrong=False)
+    assert [one.digest for one in versions.wrong(Day(DAY, deleted=11))] == wrong
+
+
+def test_an_archived_version_is_named_however_many_the_day_keeps():
+    digests = [bytes([number]) for number in range(200)]
+    (versions := versions_with()).give(day_of_versions(digests[0]))
+    versions.note_deleted(day_of_versions(*digests), is_wrong=True)
+    assert digests[0] in [one.digest for one in versions.wrong(Day(DAY, deleted=3))]
