@@ -62,6 +62,12 @@ class NotFound(HypersumError):
     status = 404
 
 
+class BackupMissing(NotFound):
+    """The coordinator lacks a part of the backup that a restore names. Send them all again."""
+
+    code = "backup-missing"
+
+
 class Unavailable(HypersumError):
     """A peer is absent or busy, so the outcome is unknown. Try again."""
 
@@ -97,4 +103,6 @@ def from_status(status: int, message: str, code: str = "") -> HypersumError:
     final = Refused, ChainEnded, PartlyCounted, Stale, Denied, NotFound, Corrupt, InvariantError
     kinds = *final, Unavailable, Busy, DiskFull
     general = {kind.status: kind for kind in kinds}.get(status, HypersumError)
-    return {kind.code: kind for kind in (OtherTap, Copy, CopiedAppend)}.get(code, general)(message)
+    return {kind.code: kind for kind in (OtherTap, Copy, CopiedAppend, BackupMissing)}.get(code, general)(
+        message
+    )

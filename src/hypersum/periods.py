@@ -1,7 +1,9 @@
 """Days and hours. A day is `YYYY-MM-DD` in UTC; an epoch hour counts hours since 1970."""
 
+from collections.abc import Iterable
 from datetime import UTC, date, datetime, timedelta
 from functools import lru_cache
+from itertools import groupby
 
 from hypersum.errors import HypersumError
 
@@ -20,6 +22,15 @@ def day_of(epoch_hour: int) -> str:
 def start_s(day: str) -> int:
     """Return the day's first second since 1970."""
     return (date.fromisoformat(day) - _EPOCH).days * DAY_S
+
+
+def ranges_text(days: Iterable[str]) -> str:
+    """Name every one of these days, and a run of them as `FIRST..LAST`."""
+    numbered = enumerate(sorted(set(days)))
+    runs = (
+        [day for _, day in run] for _, run in groupby(numbered, lambda at: start_s(at[1]) - at[0] * DAY_S)
+    )
+    return ", ".join(f"{run[0]}..{run[-1]}" if run[1:] else run[0] for run in runs)
 
 
 def parse_day(text: str) -> str:

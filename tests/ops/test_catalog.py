@@ -47,6 +47,20 @@ async def commit(catalog, puts, deletes=()):
     assert await catalog.commit(old_head=old, new_head=uuid.uuid4().bytes, puts=puts, deletes=deletes)
 
 
+def test_pages_from_any_key_on_give_every_record_once_and_end_when_they_have_enough(run):
+    async def test(opener):
+        catalog, entries = opener(), {f"k/{at:04}": os.urandom(94) for at in range(1000)}
+        await commit(catalog, entries)
+        found, start, sizes = {}, "i", []
+        while page := await catalog.read_from(start, 100 * 100):
+            assert not found.keys() & page.keys()
+            found, start = found | page, max(page) + "\0"
+            sizes.append(len(page))
+        assert found == entries and len(sizes) > 5 and min(sizes[:-1]) >= 100
+
+    run(test)
+
+
 def test_a_commit_needs_the_current_head_and_may_be_repeated(run):
     async def test(opener):
         catalog = opener()

@@ -8,7 +8,7 @@ import pytest
 
 from hypersum.client.cluster import Cluster
 from hypersum.control.state.tables import TAPS, revoked_key, token_key
-from hypersum.deploy import backups, local
+from hypersum.deploy import local
 from hypersum.deploy.local_processes import free_ports, spawn, stop
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.plan import records
@@ -17,6 +17,7 @@ from hypersum.protocol.view import Grant
 from tests.client.commands import COMMAND, Traffic, run, wait_for
 from tests.ops.days import connect
 from tests.ops.etcd_rig import needs_etcd
+from tests.support.ops.backups import read_backup, write_backup
 from tests.support.ops.lost_catalog import DAY, lose_catalog
 
 
@@ -123,10 +124,10 @@ def test_no_backup_replaces_one_that_has_more(start_cluster, tmp_path):
     with connect(cluster) as client:
         earlier = client.call(api.Backup())
         client.call(api.SetTap("north", listed=True))
-        backups.write(path, client.call(api.Backup()), authority := client.config.ca_certificate)
+        write_backup(path, client.call(api.Backup()), authority := client.config.ca_certificate)
         good = path.read_bytes()
         with pytest.raises(HypersumError, match="is kept"):
-            backups.write(path, earlier, authority)
+            write_backup(path, earlier, authority)
     lose_catalog(cluster, cluster.nodes[0])  # Every disk is new, so it starts afresh.
     assert "is kept" in run("cluster", "backup", path, "--store", cluster.client_file, code=1).err
     assert path.read_bytes() == good
@@ -157,10 +158,10 @@ def test_a_backup_is_written_through_a_link_and_replaces_no_pipe(cluster, tmp_pa
 )
 def test_a_backup_of_format_1_is_kept_while_it_alone_has_a_tap_or_a_token(key, record, tmp_path):
     path, old = tmp_path / "backup", {key: records.encode(record)}
-    backups.write(path, old, "authority")
+    write_backup(path, old, "authority")
     heard = {f"{TAPS}north": records.encode(api.Tap("north", False, 0))}  # As after `--no-backup`.
     with pytest.raises(HypersumError, match="is kept"):
-        backups.write(path, heard, "authority")
-    assert backups.read(path, "authority") == old
-    backups.write(path, new := heard | (old if TAPS in key else {revoked_key(b"digest"): b""}), "authority")
-    assert backups.read(path, "authority") == new
+        write_backup(path, heard, "authority")
+    assert read_backup(path, "authority") == old
+    write_backup(path, new := heard | (old if TAPS in key else {revoked_key(b"digest"): b""}), "authority")
+    assert read_backup(path, "authority") == new

@@ -247,7 +247,7 @@ def test_a_bad_backup_is_refused(cluster, start_cluster, tmp_path):
     run("cluster", "backup", tmp_path / "other", "--store", start_cluster(1).client_file)
     for bad, cause in [
         (b"", "isn't a file from"),
-        (data.replace(b"backup 1", b"backup 2"), "newer hypersum"),
+        (data.replace(b"backup 2", b"backup 3"), "newer hypersum"),
         (data[:-40], "damaged"),
         (data[:-40] + bytes([data[-40] ^ 1]) + data[-39:], "damaged"),
         ((tmp_path / "other").read_bytes(), "another cluster"),

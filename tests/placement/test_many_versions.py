@@ -117,6 +117,8 @@ def test_a_restore_keeps_the_older_versions_and_no_shelf_brings_back_a_deleted_o
         stale = backup | await site.ask(api.Backup())
         assert not layout.days(stale)[DAY].snapshots
         history = History(backup, Past(Lineage(), Witness("term", 1)))
-        assert layout.days(merge([history], 10**6))[DAY].snapshots == layout.days(backup)[DAY].snapshots
+        assert (
+            layout.days(merge([history], 10**6).entries)[DAY].snapshots == layout.days(backup)[DAY].snapshots
+        )
 
     run(scenario, tmp_path)

@@ -56,12 +56,24 @@ def packets_of(leaves):
     return Counter((int(s[:1]), s[1:].decode()) for leaf in leaves for s in leaf.samples)
 
 
+def enough_of(entries, enough_bytes):
+    found = {}
+    for key in sorted(entries):
+        if enough_bytes > 0:
+            found[key] = entries[key]
+            enough_bytes -= len(key) + len(entries[key])
+    return found
+
+
 class MemoryCatalog:
     def __init__(self):
         self.entries = {}
 
     async def read(self, prefix):
         return {key: value for key, value in sorted(self.entries.items()) if key.startswith(prefix)}
+
+    async def read_from(self, start, enough_bytes):
+        return enough_of({key: value for key, value in self.entries.items() if key >= start}, enough_bytes)
 
     async def commit(self, *, old_head, new_head, puts, deletes):
         assert not any(key.startswith(tuple(deletes)) for key in puts)

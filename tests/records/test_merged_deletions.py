@@ -5,14 +5,13 @@ from itertools import permutations
 
 import pytest
 
-from hypersum.control.restore.histories import History, Past
+from hypersum.control.restore.histories import FoundBatch, History, Past
 from hypersum.control.restore.merge_histories import merge
 from hypersum.plan import records
 from hypersum.plan.changes import Changes
 from hypersum.plan.day import Day
 from hypersum.protocol.witness import Lineage, Witness
 from hypersum.store import layout
-from hypersum.store.journal import Batch
 
 DAY = "2027-01-04"
 
@@ -29,13 +28,13 @@ def history(number, lost):
 )
 def test_each_historys_count_of_deleted_files_is_added_once_in_any_order(losses, total):
     for order in permutations(losses):
-        merged = merge([history(number, lost) for number, lost in enumerate(order)], 100)
+        merged = merge([history(number, lost) for number, lost in enumerate(order)], 100).entries
         assert layout.days(merged)[DAY].lost == {"east": total}
         assert not layout.days(merged)[DAY].lost_digests
 
 
 def test_files_that_all_three_histories_began_with_and_deleted_count_once():
     common = {layout.day_key(DAY): records.encode(Day(DAY, deleted=5, lost={"east": (2, 10)}))}
-    shared = Batch("shared", 0, 10, records.encode(Lineage()), Changes(common))
+    shared = FoundBatch("shared", 0, 10, records.encode(Lineage()), Changes(common))
     found = [replace(history(number, (2, 10)), batches=[shared]) for number in range(3)]
-    assert layout.days(merge(found, 100))[DAY].lost == {"east": (2, 10)}
+    assert layout.days(merge(found, 100).entries)[DAY].lost == {"east": (2, 10)}

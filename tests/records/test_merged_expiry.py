@@ -8,7 +8,7 @@ from itertools import permutations
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control.restore.histories import History, Past
+from hypersum.control.restore.histories import FoundBatch, History, Past
 from hypersum.control.restore.merge_histories import merge
 from hypersum.errors import Refused
 from hypersum.plan import records
@@ -19,7 +19,6 @@ from hypersum.plan.manifest import Part
 from hypersum.plan.stored import Ref
 from hypersum.protocol.witness import Lineage, Witness
 from hypersum.store import layout
-from hypersum.store.journal import Batch
 from hypersum.work.intake import admit
 from tests.records.model import DAYS
 from tests.support.records.chains import PACKETS, chain_of
@@ -31,7 +30,7 @@ KEPT = Day(DAY, last_version=1)
 
 def merged(common, *days):
     """Yield the day for each order of histories that parted after commit 10."""
-    shared = Batch(
+    shared = FoundBatch(
         "shared", 0, 10, records.encode(Lineage()), Changes({layout.day_key(DAY): records.encode(common)})
     )
     for order in permutations(days):
@@ -39,7 +38,7 @@ def merged(common, *days):
             Past(Lineage((Witness("shared", 10),)), Witness(f"term {at}", 30)) for at in range(len(days))
         )
         found = [History({layout.day_key(DAY): records.encode(day)}, next(pasts)) for day in order]
-        yield layout.days(merge([with_fields(one, batches=[shared]) for one in found], 100))[DAY]
+        yield layout.days(merge([with_fields(one, batches=[shared]) for one in found], 100).entries)[DAY]
 
 
 @pytest.mark.parametrize("expired_in", ["main", "side"])

@@ -25,7 +25,9 @@ def test_a_group_names_every_node_on_which_either_history_has_put_its_copies():
         entries = {GROUPS + "g": records.encode(Group("g", nodes, leaving))}
         return History(entries, Past(Lineage((Witness("shared", 5),)), Witness(term, 9)))
 
-    merged = merge([history("true", "a", "b", "c"), history("side", "a", "d", "", leaving=("b", "e"))], 10**6)
+    merged = merge(
+        [history("true", "a", "b", "c"), history("side", "a", "d", "", leaving=("b", "e"))], 10**6
+    ).entries
     assert under(merged, GROUPS, Group) == [Group("g", ("a", "b", "c"), ("d", "e"))]
 
 

@@ -12,13 +12,14 @@ from hypersum.analysis.reader.store import open_source
 from hypersum.analysis.reader.view import View
 from hypersum.analysis.shared.selection import Selection
 from hypersum.client.cluster import Cluster
-from hypersum.deploy import backups, local
+from hypersum.deploy import local
 from hypersum.periods import HOURS, start_s
 from hypersum.protocol import api
 from tests.capture.counting import pairs
 from tests.client.commands import json_lines, run
 from tests.releases.archives import unpack
 from tests.releases.stores import DAY, NEXT_DAY, SETTINGS, make_blank_cluster
+from tests.support.ops.backups import read_backup
 
 # Listed, not searched for, so that an archive can't go missing unnoticed.
 RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "0.10.0"]
@@ -128,7 +129,7 @@ def test_a_released_backup_and_disk_restore_a_lost_catalog(node):
     (node / "catalog.sqlite").unlink()
     store = local.up(node).client_file
     # The command would refuse a backup made under another key, and the archive must hold none.
-    backup = backups.read(Path("catalog.backup"), Path("backup-ca.pem").read_text())
+    backup = read_backup(Path("catalog.backup"), Path("backup-ca.pem").read_text())
     with Cluster(store) as client:
         client.call(api.Restore(backup))
         assert [tap.name for tap in client.call(api.ListTaps()) if tap.listed] == ["north", "south"]

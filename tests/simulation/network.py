@@ -3,6 +3,7 @@
 import asyncio
 import random
 from collections import Counter
+from itertools import accumulate
 from types import SimpleNamespace
 
 from aiohttp import ClientConnectionError
@@ -10,7 +11,7 @@ from aiohttp import ClientConnectionError
 from hypersum.errors import Unavailable
 from hypersum.node.transport import KEEPALIVE_S, Peers, as_error, peer_route
 from hypersum.plan import records
-from hypersum.store.catalog import HEAD, sealed_puts, unseal
+from hypersum.store.catalog import HEAD, SEAL_BYTES, sealed_puts, unseal
 
 CATALOG = "catalog"
 CATALOG_TIMEOUT_S = 1.0
@@ -176,6 +177,17 @@ class MemoryCatalog:
     async def read(self, prefix):
         pairs = await self._call(lambda: self._stored.under(prefix))
         self._network.note(self._address, CATALOG, "read", len(prefix))
+        self._network.note(CATALOG, self._address, "read", sum(len(k) + len(v) for k, v in pairs))
+        return dict(unseal(*pair) for pair in pairs)
+
+    async def read_from(self, start, enough_bytes):
+        def page():
+            pairs = [pair for pair in self._stored.under("") if pair[0] >= start.encode()]
+            before = accumulate((len(key) + len(value) - SEAL_BYTES for key, value in pairs), initial=0)
+            return [pair for pair, size in zip(pairs, before, strict=False) if size < enough_bytes]
+
+        pairs = await self._call(page)
+        self._network.note(self._address, CATALOG, "read", len(start))
         self._network.note(CATALOG, self._address, "read", sum(len(k) + len(v) for k, v in pairs))
         return dict(unseal(*pair) for pair in pairs)
 

@@ -9,7 +9,8 @@ from contextlib import suppress
 from unittest.mock import patch
 
 from hypersum.control.coordinator import ADVISORY
-from hypersum.control.restore.survey import COMMIT_MARGIN, RESTORING
+from hypersum.control.restore.restored import RESTORING
+from hypersum.control.restore.survey import COMMIT_MARGIN
 from hypersum.control.state.machine import HALTED
 from hypersum.errors import HypersumError, InvariantError
 from hypersum.node.storage import TINY_CLUSTER

@@ -9,6 +9,7 @@ from unittest.mock import patch
 import pytest
 
 from hypersum.control.restore import survey
+from hypersum.control.restore.found_journal import FoundJournal
 from hypersum.errors import Busy, HypersumError, Unavailable
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
@@ -59,17 +60,17 @@ def test_a_growing_file_that_another_tap_sent_again_counts_once_after_a_restore(
 @pytest.mark.parametrize("before", [(9,), (9, 12)], ids=str)
 def test_a_restore_that_read_only_an_early_copy_is_run_again_with_a_backup(before, days):
     async def scenario():
-        cluster, read = await started(), survey._read_journal
+        cluster, read = await started(), FoundJournal.catch_up
         await publish(cluster, map(GROWING.get, before), *days)
         backup, earlier = await cluster.ask(api.Backup()), set(cluster.judge.copies.data)
         await cluster.send(GROWING[4])
 
-        def only_the_last_batches(state, refs):
-            return read(state, [ref for ref in refs if ref.blob not in earlier])
+        def only_the_last_batches(journal, refs):
+            return read(journal, [ref for ref in refs if ref.blob not in earlier])
 
         await cluster.lose_the_catalog({})
         with (
-            patch.object(survey, "_read_journal", only_the_last_batches),
+            patch.object(FoundJournal, "catch_up", only_the_last_batches),
             pytest.raises(HypersumError, match="has a gap"),
         ):
             await cluster.ask(api.Restore())

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from hypersum.control.nodes.heartbeat import Heartbeats
 from hypersum.control.restore import survey
+from hypersum.control.restore.found_journal import FoundJournal
 from hypersum.control.rounds.runner import Runner
 from hypersum.errors import Busy, HypersumError, Unavailable
 from hypersum.node.ingest import Ingest
@@ -54,7 +55,7 @@ def test_a_restore_that_fails_says_so_to_all_who_wait_for_it_and_can_be_run_agai
         await publish(cluster := await started(), FILES[:2])
         await cluster.lose_the_catalog({})
         await asyncio.sleep(5)  # Until every node has joined.
-        with patch.object(survey, "_read_journal", fail):
+        with patch.object(FoundJournal, "catch_up", fail):
             calls = (cluster.ask_once(api.Restore()) for _ in range(2))
             answers = await asyncio.gather(*calls, return_exceptions=True)
         assert all("a node didn't answer" in str(answer) for answer in answers)
@@ -87,7 +88,7 @@ def test_a_coordinator_is_killed_at_each_commit_of_a_restore(old, commits):
 def test_a_capture_is_restored_though_a_holders_disk_goes_bad_during_the_restore(emptied):
     async def scenario():
         await publish(cluster := await started(), FILES[:1])
-        stripe, read = cluster.judge.receipts(DAY)[0].stored.stripes[0], survey._read_journal
+        stripe, read = cluster.judge.receipts(DAY)[0].stored.stripes[0], FoundJournal.catch_up
         disk = cluster.judge.copies.disks[min(cluster.judge.copies.spared[stripe.shard(0)])]
         await cluster.lose_the_catalog({})
 
@@ -95,7 +96,7 @@ def test_a_capture_is_restored_though_a_holders_disk_goes_bad_during_the_restore
             disk.lose("") if emptied else disk.rot()
             return await read(*arguments)
 
-        with patch.object(survey, "_read_journal", spoil_first):
+        with patch.object(FoundJournal, "catch_up", spoil_first):
             await restored(cluster)
         await is_whole(cluster, 5, api.Rebuild)
 

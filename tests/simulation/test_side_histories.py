@@ -6,7 +6,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from hypersum.control.restore.histories import histories
+from hypersum.control.restore.histories import FoundBatch, histories
 from hypersum.control.restore.restored_tokens import made_by
 from hypersum.control.state.machine import HALTED
 from hypersum.control.state.tables import token_key
@@ -383,11 +383,11 @@ def test_a_token_that_a_terms_first_batch_repeats_is_not_taken_for_one_made_then
     old, new = ({token_key(name): b"a grant"} for name in ("old", "new"))
     lineage = records.encode(Lineage((Witness("first", 25),)))
     batches = [
-        Batch("first", 0, 20, records.encode(Lineage()), Changes(old if after == 20 else {})),
-        Batch("second", after, 30, lineage, Changes(old)),
-        Batch("second", 30, 40, lineage, Changes(new)),
+        FoundBatch("first", 0, 20, records.encode(Lineage()), Changes(old if after == 20 else {})),
+        FoundBatch("second", after, 30, lineage, Changes(old)),
+        FoundBatch("second", 30, 40, lineage, Changes(new)),
     ]
-    lost, _ = histories(Batch("side", 0, 50, lineage, Changes()), batches, [Witness("second", 40)])
+    lost, _ = histories(FoundBatch("side", 0, 50, lineage, Changes()), batches, [Witness("second", 40)])
     assert made_by(lost) == {token_key("new"): 40}
 
 

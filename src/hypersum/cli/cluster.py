@@ -29,7 +29,6 @@ if TYPE_CHECKING:
 
 POLL_S = 0.5
 NOTICE_S = 4.0
-RESTORE_PATIENCE_S = 600.0
 
 
 class Backend(StrEnum):
@@ -278,9 +277,8 @@ def backup(
         if halted := cluster.call(api.NODES_ONLY).halted:
             fate = "is kept" if exists(out) else "is not written"
             raise HypersumError(f"{out}: {fate}, since the catalog is halted: {halted}")
-        records = cluster.call(api.Backup())
-        backups.write(out, records, cluster.config.ca_certificate)
-    note(f"Saved {len(records):,} records in {out}.")
+        count = backups.write(out, backups.taken_from(cluster), cluster.config.ca_certificate)
+    note(f"Saved {count:,} records in {out}.")
 
 
 def restore(
@@ -308,15 +306,16 @@ def restore(
     from hypersum.protocol import api
 
     with connect(store) as cluster:
-        records = backups.read(source, cluster.config.ca_certificate) if source else {}
+        if source:
+            backups.check(source, cluster.config.ca_certificate)
         # A cluster that has just started may not yet have heard from the node that shows the loss.
         deadline = time.monotonic() + NOTICE_S
         while not (status := cluster.call(api.NODES_ONLY)).halted and time.monotonic() < deadline:
             time.sleep(POLL_S)
         if status.halted or (trust_unsigned and status.upkeep.doubted):
-            call = api.Restore(records, without, prefer.value if prefer else None, no_backup, trust_unsigned)
+            call = api.Restore({}, without, prefer.value if prefer else None, no_backup, trust_unsigned)
             try:
-                days = cluster.call(call, busy_s=RESTORE_PATIENCE_S)
+                days = backups.restore(cluster, call, source)
             except Denied as denial:
                 # Only a catalog that is believed again calls a token revoked. Any one denies a wrong role.
                 with suppress(Denied):

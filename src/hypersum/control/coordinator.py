@@ -22,12 +22,13 @@ from hypersum.control.calls.expired_files import ExpiredFiles
 from hypersum.control.calls.readers import Readers, Steps, each
 from hypersum.control.calls.retracting import Retracting
 from hypersum.control.nodes.heartbeat import Heartbeats
+from hypersum.control.restore.backing_up import Backups
 from hypersum.control.restore.calls import Restoring
 from hypersum.control.restore.first_token import settle_first_token
 from hypersum.control.restore.journal_holders import JournalHolders
 from hypersum.control.restore.reoffer import Orphans
+from hypersum.control.restore.restored import RESTORING
 from hypersum.control.restore.startup import Opening
-from hypersum.control.restore.survey import RESTORING
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.rounds.tabler import Tabler
 from hypersum.control.state.call_outcomes import DECIDED, Decisions
@@ -89,7 +90,7 @@ CALLS: tuple[type[api.Call[Any]], ...] = (
     *(api.Backup, api.Drain, api.Delete, api.Salvage, api.Discard, api.RevokeMachine, api.RequireMatrix),
     *(api.ListVersions, api.Expire, api.HoldBlobs, api.TakeBack, api.TakeCaveats, api.GetHome, api.SetHome),
     *(api.TakeTaps, api.NoteRun, api.NoteArchived, api.CheckIn, api.ListExpired, api.NoteAged),
-    *(api.Retract, api.ListRetracted),
+    *(api.ReadBackup, api.SendBackup, api.Retract, api.ListRetracted),
 )
 
 
@@ -146,7 +147,8 @@ class Coordinator:
         self._migration = new_migration(term, self.heartbeats, index, journal, pieces)
         self._opening = Opening(term, self.heartbeats, doubts)
         orphans = Orphans(term, index, pieces)
-        self._restoring = Restoring(term, self.heartbeats, self._opening, orphans, admin_token)
+        self._restoring = Restoring(term, self.heartbeats, journal, self._opening, orphans, admin_token)
+        backups = Backups(term.commits)
         self._starting = {kind: asyncio.Semaphore(CALLS_A_TURN) for kind in BATCHED}
         self._begun = {kind: asyncio.Semaphore(CALLS_AT_ONCE) for kind in BATCHED}
         self.offers = Offers(
@@ -174,7 +176,9 @@ class Coordinator:
             WantNoRoom: self.janitor.room.requests.withdraw,
             api.GetStatus: self._status,
             api.GetStamp: self._decisions.stamp,
-            api.Backup: self._restoring.backup,
+            api.Backup: backups.whole,
+            api.ReadBackup: backups.part,
+            api.SendBackup: self._restoring.take_part,
             api.Restore: self._restore,
             api.SignOff: self._sign_off,
             api.WithdrawSignOff: days.withdraw_sign_off,
@@ -339,7 +343,7 @@ class Coordinator:
     async def _revoke_machine(self, call: api.RevokeMachine) -> list[str]:
         """A restore carries over those that were made before its plan."""
         await self._opening.wait()
-        if self.restored.done():
+        if self._restoring.is_planned:
             raise Busy(RESTORING)
         return await self._admin.revoke_machine(call)
 

@@ -13,7 +13,7 @@ from msgspec import Struct
 from hypersum.errors import Corrupt, Unavailable
 from hypersum.etcd.gate import Advert
 from hypersum.etcd.members import WRITE_S, Members, Status
-from hypersum.store.etcd import BARRIER, EtcdCatalog, EtcdReply, Json, Pair, Range, Txn
+from hypersum.store.etcd import BARRIER, PAGE_BYTES, EtcdCatalog, EtcdReply, Json, Pair, Range, Txn
 
 log = logging.getLogger(__name__)
 
@@ -50,7 +50,9 @@ async def audit(members: Members) -> None:
         raise Corrupt(f"it has {ours} records where two others have {first}")
     catalog = EtcdCatalog([members.own_address], members.ssl_context)
     try:
-        await catalog.read("")
+        start = ""
+        while page := await catalog.read_from(start, PAGE_BYTES):  # That checks every checksum.
+            start = max(page) + "\0"
     finally:
         await catalog.close()
 

@@ -5,7 +5,7 @@ import os
 import random
 import shutil
 from collections import defaultdict, deque
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence, Set
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, asynccontextmanager, suppress
 from functools import cached_property, partial
@@ -13,6 +13,7 @@ from heapq import nsmallest
 from itertools import chain, islice
 from typing import NamedTuple, TypeVar
 
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from hypersum.errors import Corrupt, DiskFull, NotFound, Unavailable
@@ -37,6 +38,7 @@ from hypersum.store.room import Purpose, volume_of
 T = TypeVar("T")
 SLOW_READ_S = 0.7
 MAX_READ_BYTES = 2**28
+STRETCH_BYTES = 2**24  # A longer read is asked for in several calls.
 MAX_OFFSET = 2**61
 GROUP_TRIES = 3
 TINY_CLUSTER = 4  # It has too few nodes left for all copies after the loss of two.
@@ -63,6 +65,19 @@ CATALOG_RESERVE = 0.25  # Of a control node's, which is kept free: its catalog s
 
 def reserve_bytes(total: int) -> float:
     return min(total * RESERVE_SHARE, MAX_RESERVE_BYTES)
+
+
+def stretches(ref: Ref, *, verified: bool = False) -> list[Read]:
+    """Return the calls that read it. The first has the node check the whole blob, if that is wanted."""
+    end, starts = ref.offset + ref.size, range(ref.offset, ref.offset + max(1, ref.size), STRETCH_BYTES)
+    refs = (replace(ref, offset=at, size=min(STRETCH_BYTES, end - at)) for at in starts)
+    return [Read(one, verified=verified and one.offset == ref.offset) for one in refs]
+
+
+async def read_stretch(
+    call: Callable[[Read], Awaitable[bytes]], ref: Ref, *, verified: bool = False
+) -> bytes:
+    return b"".join([await call(read) for read in stretches(ref, verified=verified)])
 
 
 class Limits(NamedTuple):
@@ -230,7 +245,9 @@ class Storage:
 
     async def part(self, part: Part) -> bytes:
         async def read(member: Member) -> bytes:
-            return records.checked(part, await self.follower.peers.call(member.endpoint, Read(part.ref)))
+            return records.checked(
+                part, await read_stretch(partial(self.follower.peers.call, member.endpoint), part.ref)
+            )
 
         return await first_answer((partial(read, member) for member in self.sources(part.ref)), SLOW_READ_S)
 

@@ -1,6 +1,6 @@
 """A run of changes to a map, joined into one that has the same effect."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec import Struct
 
@@ -14,6 +14,23 @@ class Changes(Struct, frozen=True):
     def __bool__(self) -> bool:
         return bool(self.puts or self.deletes)
 
+    @property
+    def size(self) -> int:
+        return size_of(self.puts) + sum(map(len, self.deletes))
+
     def then(self, later: "Changes") -> "Changes":
-        kept = {key: value for key, value in self.puts.items() if not key.startswith(later.deletes)}
-        return Changes(kept | dict(later.puts), tuple(dict.fromkeys((*self.deletes, *later.deletes))))
+        return in_turn((self, later))
+
+
+def size_of(entries: Mapping[str, bytes]) -> int:
+    return sum(map(len, entries)) + sum(map(len, entries.values()))
+
+
+def in_turn(run: Iterable[Changes]) -> Changes:
+    puts, deletes = dict[str, bytes](), dict[str, None]()
+    for one in run:
+        if one.deletes:
+            puts = {key: value for key, value in puts.items() if not key.startswith(one.deletes)}
+            deletes |= dict.fromkeys(one.deletes)
+        puts.update(one.puts)
+    return Changes(puts, tuple(deletes))

@@ -17,7 +17,7 @@ CALL = web.RequestKey[api.Call[Any]]("call")
 QUESTION = web.RequestKey[object]("question")
 _JOB = web.RequestKey("job", bool)
 _CAPTURE_JOBS = b"ReadPlans-", b"ReadPieces-"  # The tags of those in `analysis/kept/`. Jobs may be nested.
-_UNSAID = "secret", "backup", "stamp", "grant", "version"
+_UNSAID = "secret", "backup", "part", "stamp", "grant", "version"
 
 
 def note_job(request: web.Request, body: bytes) -> None:

@@ -36,6 +36,7 @@ LARGE_CALL_BYTES = {
     api.TakeTaps.route(): 4 * MIB,
     api.Recount.route(): 32 * MIB,  # No receipt has over 8 MiB in the catalog.
     api.Restore.route(): 1024 * MIB,
+    api.SendBackup.route(): 384 * MIB,  # A part has about 8 MiB, or 128 of the largest receipts.
     "/v1/captures": 8 * MIB,
     **dict.fromkeys(WITH_LISTS, 64 * MIB),
 }

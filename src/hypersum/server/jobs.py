@@ -8,6 +8,7 @@ from collections.abc import Coroutine, Iterator, Sequence
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, AsyncExitStack, contextmanager, nullcontext, suppress
 from functools import cached_property, partial
+from itertools import islice
 from math import inf
 from time import monotonic, sleep
 from typing import Any, BinaryIO, TypeVar, get_args
@@ -15,7 +16,7 @@ from typing import Any, BinaryIO, TypeVar, get_args
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.node.precedence import MAX_REST_S
 from hypersum.node.roots import working_teams
-from hypersum.node.storage import SLOW_READ_S
+from hypersum.node.storage import SLOW_READ_S, stretches
 from hypersum.node.transport import first_answer, outcome
 from hypersum.plan import records
 from hypersum.plan.archived import ARCHIVE, is_archived
@@ -246,7 +247,7 @@ class _Site:
         return self._fetch_all([Read(ref, (lo, hi)) for ref, lo, hi in wanted])
 
     def read(self, ref: Ref) -> bytes:
-        return self._fetch(Read(ref))
+        return b"".join(map(self._fetch, stretches(ref)))
 
     def part(self, part: Part) -> bytes:
         return self.parts([part])[0]
@@ -256,9 +257,13 @@ class _Site:
             try:
                 return records.checked(part, data)
             except Corrupt:  # Each holder then checks its copy, and one that is damaged steps aside.
-                return records.checked(part, self._fetch(Read(part.ref, verified=True)))
+                return records.checked(part, b"".join(map(self._fetch, stretches(part.ref, verified=True))))
 
-        return list(map(checked, parts, self._fetch_all([Read(part.ref) for part in parts])))
+        reads = [stretches(part.ref) for part in parts]
+        found = iter(self._fetch_all([read for own in reads for read in own]))
+        return [
+            checked(part, b"".join(islice(found, len(own)))) for part, own in zip(parts, reads, strict=True)
+        ]
 
     def node_of(self, holder: str) -> str:
         if holder.startswith(ARCHIVE) and (number := holder.removeprefix(ARCHIVE)).isdigit():

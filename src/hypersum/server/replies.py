@@ -26,7 +26,7 @@ from msgspec.structs import replace
 
 from hypersum.errors import Corrupt, Unavailable
 from hypersum.matrix.tile import slice_stretches
-from hypersum.node.storage import MAX_READ_BYTES, Storage
+from hypersum.node.storage import MAX_OFFSET, Storage
 from hypersum.node.transport import IS_STUCK, KEEPALIVE_S, unpooled_if_large
 from hypersum.protocol.messages import Read
 from hypersum.protocol.uploads import PAD
@@ -113,7 +113,7 @@ class Replies:
         """Return how a reply starts, and the offset and size in `call.ref` of each further part."""
         ref = call.ref
         if call.keys is None:
-            if not WRITE_BYTES < ref.size <= MAX_READ_BYTES:
+            if not WRITE_BYTES < ref.size <= MAX_OFFSET:
                 return self._storage.read_local(call), []
             return self._storage.read_local(Read(replace(ref, size=0))), [(0, ref.size)]  # That checks it.
         tile = self._storage.read_local(call)

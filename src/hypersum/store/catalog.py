@@ -13,6 +13,7 @@ from hypersum.errors import Corrupt, InvariantError
 
 HEAD = "head"
 MAX_COMMIT_KEYS = 4096
+KEYS_A_CHANGE = 1000  # A list that may be longer is staged in several changes.
 MAX_COMMIT_BYTES = 9 * 2**20  # etcd 3.4 accepts an entry of over 10 MiB, and then can't read its own log.
 SEAL_BYTES = 8
 
@@ -20,6 +21,9 @@ SEAL_BYTES = 8
 class Catalog(Protocol):
     async def read(self, prefix: str) -> dict[str, bytes]:
         """Return the keys that start with `prefix`, in order, as of one moment during the call."""
+
+    async def read_from(self, start: str, enough_bytes: int) -> dict[str, bytes]:
+        """The same for the keys from `start` on. It may stop once they and their values have enough bytes."""
 
     async def commit(
         self, *, old_head: bytes | None, new_head: bytes, puts: Mapping[str, bytes], deletes: Sequence[str]

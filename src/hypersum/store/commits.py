@@ -8,7 +8,7 @@ import asyncio
 import os
 from bisect import bisect_left, insort
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Protocol
 
 from msgspec import Struct, field
@@ -16,11 +16,12 @@ from msgspec.structs import replace
 
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.plan import records
+from hypersum.plan.changes import Changes
 from hypersum.store.catalog import HEAD, MAX_COMMIT_BYTES, MAX_COMMIT_KEYS, Catalog
 from hypersum.store.waiting import wait_at_most
 from hypersum.store.whole import Counts, WholeCatalog
 
-CATALOG_FORMAT = 7  # It only adds to 2 to 6, whose writers would drop the fields that they don't know.
+CATALOG_FORMAT = 8  # It only adds to 2 to 7, whose writers would drop the fields that they don't know.
 BEAT_S = 0.5  # An idle writer commits this often, to show that it is alive.
 PATIENCE_S = 6.0
 FULL_BYTES = MAX_COMMIT_BYTES // 8  # A commit takes no further change beyond this.
@@ -80,6 +81,7 @@ class Commits:
         self._wake = asyncio.Event()
         self._has_taken_over = self._deposed = False
         self.observer: Observer | None = None
+        self.listeners = set[Callable[[Changes], None]]()  # They hear of each commit once it is durable.
         self.pause_s = 0.0  # After each commit, so that more changes share the next.
 
     @classmethod
@@ -218,5 +220,7 @@ class Commits:
         self.head = head
         self.catalog.confirm()
         self._committed_count += count
+        for listener in self.listeners:
+            listener(Changes(puts, tuple(deletes)))
         if observer:
             observer.after(head.commit, puts, deletes)

@@ -8,6 +8,7 @@ import asyncio
 import itertools
 import ssl
 from collections.abc import Callable, Mapping, Sequence
+from math import inf
 from typing import Any, TypeVar
 
 import aiohttp
@@ -15,6 +16,7 @@ import msgspec
 from msgspec import Struct
 
 from hypersum.errors import Corrupt, HypersumError, Unavailable
+from hypersum.plan.changes import size_of
 from hypersum.store.catalog import HEAD, key_range, seal, sealed_puts, unseal
 from hypersum.store.gaps import Gaps
 
@@ -143,25 +145,31 @@ class EtcdCatalog:
         self._gateway, self._gaps = Gateway(ssl_context), Gaps()
 
     async def read(self, prefix: str) -> dict[str, bytes]:
+        return await self._read(_span(prefix), inf)
+
+    async def read_from(self, start: str, enough_bytes: int) -> dict[str, bytes]:
+        return await self._read(_span("") | {"key": NAMESPACE + start.encode()}, enough_bytes)
+
+    async def _read(self, span: Json, enough_bytes: float) -> dict[str, bytes]:
         for _ in self._addresses:
-            if (records := await self._read_pages(prefix)) is not None:
+            if (records := await self._read_pages(span, enough_bytes)) is not None:
                 return records
         raise Corrupt("etcd's members hold different keys")
 
-    async def _read_pages(self, prefix: str) -> dict[str, bytes] | None:
+    async def _read_pages(self, span: Json, enough_bytes: float) -> dict[str, bytes] | None:
         """Return None if pages came from members that disagree, as when one has a damaged key."""
         # A plain read can be stale after a pause, before etcd 3.5.28. One at the barrier's revision can't.
         barrier, _ = await self._hedged(*BARRIER, lambda data: parse(data, EtcdReply))
-        span = _span(prefix) | {"revision": barrier.header.revision, "limit": FIRST_PAGE_KEYS}
+        span = span | {"revision": barrier.header.revision, "limit": FIRST_PAGE_KEYS}
         records: dict[str, bytes] = {}
         totals = set()
         while True:
             page, _ = await self._hedged("kv/range", span, _parse_range, PAGE_BYTES)
             totals.add(len(records) + page.remaining)
             records |= page.records
-            if len(page.records) >= page.remaining:
+            enough_bytes -= (size := size_of(page.records))
+            if len(page.records) >= page.remaining or enough_bytes <= 0:
                 return records if len(totals) == 1 else None
-            size = sum(len(key) + len(value) for key, value in page.records.items())
             span["limit"] = max(1, min(MAX_PAGE_KEYS, PAGE_BYTES * len(page.records) // size))
             span["key"] = NAMESPACE + next(reversed(records)).encode() + b"\0"
 

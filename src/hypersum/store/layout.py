@@ -13,6 +13,7 @@ from msgspec.structs import asdict, replace
 
 from hypersum.errors import InvariantError
 from hypersum.plan import records
+from hypersum.plan.changes import Changes
 from hypersum.plan.day import Day, Share, Snapshot
 from hypersum.plan.receipt import Receipt, Segment
 
@@ -46,6 +47,11 @@ def receipts_prefix(day: str) -> str:
 
 def receipt_key(day: str, number: int) -> str:
     return f"{receipts_prefix(day)}{number:09}"
+
+
+def without_receipts(changes: Changes) -> Changes:
+    puts = {key: value for key, value in changes.puts.items() if not key.startswith(RECEIPTS)}
+    return Changes(puts, changes.deletes)
 
 
 def shares_prefix(day: str) -> str:

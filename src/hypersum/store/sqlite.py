@@ -20,7 +20,7 @@ import msgspec
 from hypersum.errors import Unavailable
 from hypersum.paths import for_sqlite
 from hypersum.store import sqlite_worker
-from hypersum.store.catalog import HEAD, key_range, seal, sealed_puts, unseal
+from hypersum.store.catalog import HEAD, SEAL_BYTES, key_range, seal, sealed_puts, unseal
 from hypersum.store.sqlite_worker import Commit, Reply, Rows, Select
 
 
@@ -72,6 +72,10 @@ class SqliteCatalog:
 
     async def read(self, prefix: str) -> dict[str, bytes]:
         return await asyncio.wrap_future(self._thread.submit(self._ask, Select(*key_range(prefix))))
+
+    async def read_from(self, start: str, enough_bytes: int) -> dict[str, bytes]:
+        request = Select(start.encode(), key_range("")[1], enough_bytes, SEAL_BYTES)
+        return await asyncio.wrap_future(self._thread.submit(self._ask, request))
 
     async def commit(
         self, *, old_head: bytes | None, new_head: bytes, puts: Mapping[str, bytes], deletes: Sequence[str]

@@ -6,6 +6,7 @@ happens to its parent can block the other users of the file. It ends when its pa
 
 import sqlite3
 import sys
+from contextlib import closing
 from pathlib import Path
 from typing import IO
 
@@ -21,6 +22,8 @@ Rows = list[tuple[bytes, bytes]]
 class Select(Struct, tag=True):
     lo: bytes
     hi: bytes
+    enough_bytes: int | None = None
+    seal_bytes: int = 0  # Of each value, which don't count towards that.
 
 
 class Commit(Struct, tag=True):
@@ -63,7 +66,14 @@ def connect(path: Path) -> sqlite3.Connection:
 def perform(database: sqlite3.Connection, request: Select | Commit) -> Rows:
     if isinstance(request, Select):
         query = "SELECT key, value FROM catalog WHERE key >= ? AND key < ? ORDER BY key"
-        return database.execute(query, (request.lo, request.hi)).fetchall()
+        rows, size = Rows(), 0
+        with closing(database.execute(query, (request.lo, request.hi))) as found:
+            for key, value in found:
+                rows.append((key, value))
+                size += len(key) + len(value) - request.seal_bytes
+                if request.enough_bytes and size >= request.enough_bytes:
+                    break
+        return rows
     head = "SELECT key, value FROM catalog WHERE key = ?", (request.head_key,)
     with database:
         database.execute("BEGIN IMMEDIATE")

@@ -9,8 +9,10 @@ import asyncio
 from bisect import bisect_left, bisect_right, insort
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from functools import partial
 
 from hypersum.errors import Corrupt
+from hypersum.plan.changes import size_of
 from hypersum.store.catalog import HEAD, Catalog
 from hypersum.store.layout import RECEIPTS
 
@@ -48,20 +50,42 @@ class WholeCatalog:
             there = sum(_kind(key) == kind for key in found)
             return f"it has {there} of its {count} records under {kind!r}" if there != count else ""
 
-        return [key for key in await self._read(kind, fault) if _kind(key) == kind]
+        return [
+            key for key in await self._read(partial(self._catalog.read, kind), fault) if _kind(key) == kind
+        ]
 
     async def read(self, prefix: str) -> dict[str, bytes]:
-        expected = {key for key in self._keys[self._span(prefix)] if key not in self._unsure}
+        return await self._read(partial(self._catalog.read, prefix), self._loss(self._span(prefix)))
+
+    async def read_counted(self) -> dict[str, bytes]:
+        """Return all but the receipts and the head."""
+        found = await asyncio.gather(*map(self.read, sorted(+self._counts)))
+        return {key: value for some in found for key, value in some.items()}
+
+    async def read_from(self, start: str, enough_bytes: int) -> dict[str, bytes]:
+        loss = self._loss(slice(bisect_left(self._keys, start), None))
 
         def fault(found: Mapping[str, bytes]) -> str:
-            lost = [key for key in expected - found.keys() if self._has(key) and key not in self._unsure]
+            return loss(found, max(found) if size_of(found) >= enough_bytes else None)
+
+        return await self._read(partial(self._catalog.read_from, start, enough_bytes), fault)
+
+    def _loss(self, span: slice) -> Callable[..., str]:
+        """Return what says whether a read that begins now has left out such a key before its `last`."""
+        expected = {key for key in self._keys[span] if key not in self._unsure}
+
+        def fault(found: Mapping[str, bytes], last: str | None = None) -> str:
+            absent = (key for key in expected - found.keys() if last is None or key < last)
+            lost = [key for key in absent if self._has(key) and key not in self._unsure]
             return f"it has lost the record {min(lost)!r}" if lost else ""
 
-        return await self._read(prefix, fault)
+        return fault
 
-    async def _read(self, prefix: str, fault: Callable[[Mapping[str, bytes]], str]) -> dict[str, bytes]:
+    async def _read(
+        self, read: Callable[[], Awaitable[dict[str, bytes]]], fault: Callable[[Mapping[str, bytes]], str]
+    ) -> dict[str, bytes]:
         for _ in range(TRIES):
-            if not (cause := fault(found := await self._catalog.read(prefix))):
+            if not (cause := fault(found := await read())):
                 return found
             await self._require_head()
             self._catalog.pass_over()

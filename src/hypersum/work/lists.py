@@ -20,6 +20,7 @@ from hypersum.work.site import Site, all_of
 
 LIST_RECEIPTS = 256  # A list with more is long, and isn't written again. Void receipts don't count.
 LONGEST = 8  # A list has at most this many times as many.
+LIST_BYTES = 2**24  # Of packed pieces, after which a list ends however few receipts it has.
 LISTS_AT_ONCE = 4
 
 
@@ -52,7 +53,13 @@ async def write_lists(
     found, amendments, ends = dict[int, ReceiptList](), dict[int, bytes](), dict[int, int]()
 
     def cut(lo: int, hi: int, step: int) -> None:
-        ends.update(pairwise([lo, *_real(receipts, lo, hi)[step::step], hi] if lo < hi else ()))
+        starts, count, size = [lo], 0, 0
+        for at in _real(receipts, lo, hi):
+            if count == step or size > LIST_BYTES:
+                starts.append(at)
+                count = size = 0
+            count, size = count + 1, size + len(receipts[at].segment.packed.data)
+        ends.update(pairwise([*starts, hi] if lo < hi else ()))
 
     lo = unlisted = 0
     async for run in paced(lists[len(stay) :], stride=LISTS_AT_ONCE):

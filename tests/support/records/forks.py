@@ -19,7 +19,9 @@ async def join(world, common, ends):
 
     lineage, both = Lineage((end_of(common),)), (ends["main"], ends["side"])
     found = [History(entries, Past(lineage, end_of(entries))) for entries in both]
-    world.commits.stage_encoded({key: value for key, value in merge(found, 10**6).items() if key != HEAD})
+    world.commits.stage_encoded(
+        {key: value for key, value in merge(found, 10**6).entries.items() if key != HEAD}
+    )
     await world.commits.flush()
     await world.take_over()
 

@@ -5,9 +5,9 @@ import random
 from collections import Counter
 from contextlib import suppress
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
-from hypersum.control.restore.histories import histories
+from hypersum.control.restore.histories import FoundBatch, histories
 from hypersum.control.restore.merge_histories import joined, merge
 from hypersum.errors import ChainEnded, Refused, Unavailable
 from hypersum.plan import records
@@ -55,7 +55,7 @@ class World:
         return Ref(blob, (), 0, len(data))
 
     async def save_batch(self, part, data):
-        self.journalled.append(Batch.decode(data))
+        self.journalled.append(FoundBatch(*astuple(Batch.decode(data))))
         return Ref(part, (), 0, len(data))
 
     async def read(self, part):
@@ -185,7 +185,7 @@ class World:
     async def restore(self):
         """The journal alone must give back the catalog."""
         await self.journal.secure()
-        empty = Batch(
+        empty = FoundBatch(
             "new", 0, 1, records.encode(Lineage()), Batch.of_catalog(self.catalog.entries, b"").changes
         )
         found = histories(
@@ -194,7 +194,7 @@ class World:
             witnesses=(),
         )
         assert found[0].whole
-        assert merge(joined(found), 0) == empty.changes.puts
+        assert merge(joined(found), 0).entries == empty.changes.puts
 
     async def fail_over(self):
         await self.commits.flush()  # Committed, and perhaps not yet journalled.

@@ -1,4 +1,4 @@
-"""The coordinator's answers to `cluster backup` and `cluster restore`."""
+"""The coordinator's answers to `cluster restore`."""
 
 import asyncio
 from time import monotonic
@@ -6,13 +6,17 @@ from typing import NoReturn
 
 from hypersum.control.nodes.heartbeat import Heartbeats
 from hypersum.control.restore.reoffer import Orphans
+from hypersum.control.restore.restored import RESTORING, Restored
+from hypersum.control.restore.spill import Layer, Spill
 from hypersum.control.restore.startup import Opening
-from hypersum.control.restore.survey import RESTORING, Restored, plan_restore
+from hypersum.control.restore.survey import plan_restore
 from hypersum.control.state import events
 from hypersum.control.state.machine import MIGRATING
 from hypersum.control.state.term import Term
-from hypersum.errors import Busy, HypersumError
+from hypersum.errors import BackupMissing, Busy, HypersumError
+from hypersum.plan.changes import Changes
 from hypersum.protocol import api
+from hypersum.store.journal import Journal
 from hypersum.store.waiting import wait_at_most
 
 RESTORE_WAIT_S = 3.0
@@ -20,11 +24,19 @@ RESTORE_WAIT_S = 3.0
 
 class Restoring:
     def __init__(
-        self, term: Term, heartbeats: Heartbeats, opening: Opening, orphans: Orphans, admin_token: str
+        self,
+        term: Term,
+        heartbeats: Heartbeats,
+        journal: Journal,
+        opening: Opening,
+        orphans: Orphans,
+        admin_token: str,
     ) -> None:
         self._term, self._state, self._heartbeats = term, term.state, heartbeats
         self._opening, self._orphans, self._admin_token = opening, orphans, admin_token
-        self._asked = asyncio.Event()
+        self._journal, self._asked = journal, asyncio.Event()
+        self._spill, self._backups = Spill(term.storage.blobs.root), dict[tuple[str, int], Layer]()
+        self.is_planned = False  # Nothing that the halted catalog learns from now on is carried over.
         self._planning: asyncio.Task[None] | None = None
         self.restored: asyncio.Future[Restored] = asyncio.get_running_loop().create_future()
 
@@ -50,9 +62,9 @@ class Restoring:
             if self._planning:
                 self._planning.cancel()
 
-    async def backup(self, _: api.Backup) -> dict[str, bytes]:
-        await self._term.commits.flush()
-        return await self._term.commits.catalog.read("")
+    async def take_part(self, call: api.SendBackup) -> None:
+        changes = Changes(call.part.puts, call.part.deletes)
+        self._backups[call.id, call.number] = await asyncio.to_thread(self._spill.layer, changes)
 
     async def restore(self, call: api.Restore) -> None:
         """Return once the catalog serves. The work outlasts the calls that ask for it, and their term."""
@@ -70,7 +82,7 @@ class Restoring:
             await self._heartbeats.fresh()
         if state.founded and not state.halted:
             return await self._heartbeats.fresh()
-        if state.halted not in (RESTORING, MIGRATING):
+        if state.halted not in (RESTORING, MIGRATING) and not self.restored.done():
             work = self._planning = self._planning or asyncio.create_task(self._plan(call))
             if (await asyncio.wait([work], timeout=RESTORE_WAIT_S))[0]:
                 self._planning = None
@@ -85,8 +97,14 @@ class Restoring:
             raise HypersumError("the node that told of a loss has fallen silent: see `hypersum health`")
 
     async def _plan(self, call: api.Restore) -> None:
+        parts = [(call.backup_id, number) for number in range(call.backup_parts)]
+        if not all(part in self._backups for part in parts):
+            raise BackupMissing(
+                "the coordinator lacks a part of the backup, as a new one does: send it again"
+            )
+        backup = [*map(self._backups.__getitem__, parts), self._spill.layer(Changes(call.backup))]
         try:
-            restored = await plan_restore(self._term, self._heartbeats, call, self._admin_token)
+            restored = await plan_restore(self._term, self._heartbeats, call, backup, self._admin_token)
         except HypersumError as error:
             raise HypersumError(f"the catalog is not recovered: {error}") from error
         if self._state.is_trusted and not self._state.founded:  # Its term would never take the plan up.
@@ -94,5 +112,8 @@ class Restoring:
                 "no disk remembers this cluster, and a backup holds no matrices: start the nodes that have "
                 "its data, or make a new cluster with `hypersum cluster init` and `hypersum archive --from`"
             )
+        self.is_planned = True
+        self._journal.abandon()
+        await restored.add_receipts(self._term.commits)
         if not self.restored.done():
             self.restored.set_result(restored)

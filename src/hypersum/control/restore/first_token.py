@@ -6,8 +6,8 @@ Its record also shows whether this release has run the catalog before.
 import asyncio
 
 from hypersum.control.restore.histories import UPGRADED
+from hypersum.control.restore.restored import RESTORING
 from hypersum.control.restore.restored_tokens import FIRST_TOKEN
-from hypersum.control.restore.survey import RESTORING
 from hypersum.control.state.catalog_proof import UNPROVEN
 from hypersum.control.state.machine import HALTED, LINEAGE, MIGRATING
 from hypersum.control.state.tables import REVOKED, TAPS, TOKENS, under

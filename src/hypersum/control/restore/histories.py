@@ -10,13 +10,26 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
+from hypersum.control.restore.spill import Layer
 from hypersum.control.state.tables import GROUPS
 from hypersum.plan import records
-from hypersum.plan.changes import Changes
+from hypersum.plan.changes import in_turn
 from hypersum.protocol.witness import Lineage, Witness
 from hypersum.store.journal import Batch
 
 UPGRADED = "upgraded"  # The last commit before this release first ran the catalog.
+
+
+class FoundBatch(Batch, frozen=True):
+    """One with its parts. Its `changes` lack the receipts that its `layers` have put aside."""
+
+    layers: Sequence[Layer] = ()
+    lacks_parts: bool = False
+
+    @classmethod
+    def of(cls, batch: Batch, layers: Sequence[Layer], *, lacks_parts: bool = False) -> "FoundBatch":
+        changes = in_turn(layer.rest for layer in layers)
+        return cls(batch.term_id, batch.after, batch.through, batch.lineage, changes, (), layers, lacks_parts)
 
 
 @dataclass(frozen=True)
@@ -49,8 +62,9 @@ class History:
     past: Past
     gap: int = 0  # The last commit of which the batch is missing, if no later checkpoint has been found.
     told: bool = True  # It has batches of its own, and so may have answered somebody since it parted.
-    batches: Sequence[Batch] = ()  # All that were found of its past.
+    batches: Sequence[FoundBatch] = ()  # All that were found of its past.
     is_present: bool = False  # It is the catalog's own, and so was the last to delete anything.
+    layers: Sequence[Layer] = ()  # They have its receipts.
 
     @property
     def whole(self) -> bool:
@@ -88,7 +102,9 @@ def _end(batch: Batch) -> Witness:
     return Witness(batch.term_id, batch.through)
 
 
-def histories(current: Batch, batches: Sequence[Batch], witnesses: Collection[Witness]) -> list[History]:
+def histories(
+    current: FoundBatch, batches: Sequence[FoundBatch], witnesses: Collection[Witness]
+) -> list[History]:
     """Return first the one that most of the objecting nodes saw, and the present catalog last."""
     own, pasts = Past.of(current), list[Past]()
     if any(seen.commit <= own.lineage.forgotten for seen in witnesses):  # See `Lineage.has_skipped`.
@@ -99,29 +115,35 @@ def histories(current: Batch, batches: Sequence[Batch], witnesses: Collection[Wi
     pasts.sort(key=lambda past: -sum(seen.term_id in past.ends for seen in witnesses))
     lost = [_replay(past, [batch for batch in batches if past.includes(_end(batch))]) for past in pasts]
     told = any(own.names(end) and not any(past.names(end) for past in pasts) for end in map(_end, batches))
-    return [*lost, History(current.changes.puts, own, told=told, is_present=True)]
+    return [*lost, History(current.changes.puts, own, told=told, is_present=True, layers=current.layers)]
 
 
-def common_entries(found: Sequence[History]) -> Mapping[str, bytes]:
+def common_past(found: Sequence[History]) -> History:
     """Return records that all of several histories once had. The journal may not show the last of those."""
     pasts, batches = [one.past for one in found], (batch for one in found for batch in one.batches)
     since = max(past.lineage.forgotten for past in pasts)  # A restore may have numbered receipts anew.
     shared = [b for b in batches if b.through > since and all(past.names(_end(b)) for past in pasts)]
-    return _replay(pasts[0], shared).entries if len(found) > 1 else {}
+    return _replay(pasts[0], shared if len(found) > 1 else ())
 
 
-def replayed(batches: Sequence[Batch]) -> list[Batch]:
-    """Return the last checkpoint, if there is one, and the batches that go further, in order."""
-    run = sorted((batch for batch in batches if not batch.after), key=lambda batch: -batch.through)[:1]
+def replayed(batches: Sequence[FoundBatch]) -> list[FoundBatch]:
+    """Return the last checkpoint, if there is one, and the batches that go further, in order.
+
+    A checkpoint that lacks a part serves only if there is no whole one.
+    """
+    checkpoints = (batch for batch in batches if not batch.after)
+    run = sorted(checkpoints, key=lambda batch: (batch.lacks_parts, -batch.through))[:1]
     for batch in sorted(batches, key=lambda batch: (batch.through, batch.after)):
-        if not run or batch.through > run[-1].through:
+        if not run or (batch.through > run[-1].through and not batch.lacks_parts):
             run.append(batch)
     return run
 
 
-def _replay(past: Past, batches: Sequence[Batch]) -> History:
-    state, reached, gap = Changes(), 0, 0
-    for batch in replayed(batches):
-        gap = batch.after if batch.after > reached else gap
-        state, reached = state.then(batch.changes), batch.through
-    return History(state.puts, past, gap, batches=batches)
+def _replay(past: Past, batches: Sequence[FoundBatch]) -> History:
+    run, reached, gap = replayed(batches), 0, 0
+    for batch in run:
+        gap = batch.through if batch.lacks_parts else batch.after if batch.after > reached else gap
+        reached = batch.through
+    gap = max([gap, *(batch.through for batch in batches if batch.through > reached)])
+    entries = in_turn(batch.changes for batch in run).puts
+    return History(entries, past, gap, batches=batches, layers=[one for b in run for one in b.layers])

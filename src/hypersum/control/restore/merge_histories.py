@@ -7,12 +7,14 @@ made since they parted, and its receipts are offered again by the ordinary rules
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from hypersum.control.restore.histories import History, common_entries
+from hypersum.control.restore.histories import History, common_past
 from hypersum.control.restore.old_keys import OLD
 from hypersum.control.restore.reoffer import PUBLISHED, orphan_key
+from hypersum.control.restore.spill import Layer, days_in, receipts_in
 from hypersum.control.state.incomplete_days import DOUBT, ENDED, UNHEARD, Doubt
 from hypersum.control.state.tables import GROUPS, TAPS, TAPS_SET, TOKENS, under
 from hypersum.control.state.unexplained_blobs import unexplained_entries
@@ -207,8 +209,14 @@ def joined(found: Sequence[History]) -> list[History]:
     return [found[0], *(other for other in found[1:] if other.told or not found[0].whole)]
 
 
-def merge(found: Sequence[History], commit: int) -> dict[str, bytes]:
-    """Return all but the tokens. `commit` is above every commit of every history."""
+class Merged(NamedTuple):
+    entries: dict[str, bytes]  # All but the tokens, and these:
+    receipts: dict[str, Sequence[Layer]]  # By day, where its receipts are.
+    shortened: list[str]  # The days of which no history has both the record and every receipt.
+
+
+def merge(found: Sequence[History], commit: int) -> Merged:
+    """`commit` is above every commit of every history."""
     first, merged = found[0], dict[str, bytes]()
     for history in reversed(found):
         left_out = (*OF_DAYS, TOKENS, *(OUTDATED if history is not first and first.whole else ()))
@@ -223,7 +231,7 @@ def merge(found: Sequence[History], commit: int) -> dict[str, bytes]:
         own = records.decode(merged[GROUPS + group.id], Group)
         more = sorted({*group.nodes, *group.leaving} - {*own.nodes, *own.leaving, ""})
         merged[GROUPS + own.id] = records.encode(replace(own, leaving=(*own.leaving, *more)))
-    shared = common_entries(found)
+    shared = (common := common_past(found)).entries
     for name, listed in sorted(_taps_set(found, shared)):  # If they disagree, to wait for it is the safer.
         merged[TAPS + name] = records.encode(replace(records.decode(merged[TAPS + name], Tap), listed=listed))
     for name, silence_s in sorted(_silences_set(found, shared), reverse=True):  # Then the shorter is.
@@ -238,13 +246,24 @@ def merge(found: Sequence[History], commit: int) -> dict[str, bytes]:
         merged[TAPS + word.name] = records.encode(tap)
     words = retractions.reconciled([history.entries for history in found])
     merged |= {key: records.encode(word) for key, word in words.items()}
-    days, common = dict[str, list[_Version]](), _by_day(shared)
-    for history in found:
-        for name, entries in _by_day(history.entries).items():
-            days.setdefault(name, []).append(_Version(name, history, entries, common.get(name, {})))
-    for versions in days.values():
-        merged |= _merge_day(versions, commit)
-    return merged
+    result, common_days = Merged(merged, {}, []), _by_day(shared)
+    own_days = [
+        {name: dict[str, bytes]() for name in days_in(one.layers)} | _by_day(one.entries) for one in found
+    ]
+    for name in dict.fromkeys(name for days in own_days for name in days):
+        once = {**common_days.get(name, {}), **receipts_in(common.layers, name)}
+        versions = [
+            _Version(name, history, entries, once)
+            for history, days in zip(found, own_days, strict=True)
+            if (entries := {**days.get(name, {}), **receipts_in(history.layers, name)})
+        ]
+        if versions:
+            if (base := _base(versions)).sound:
+                result.receipts[name] = base.history.layers
+            elif not any(version.sound and version.day.receipts >= base.day.receipts for version in versions):
+                result.shortened.append(name)
+            merged |= _merge_day(base, versions, commit)
+    return result
 
 
 def _taps_set(found: Sequence[History], common: Mapping[str, bytes]) -> Iterator[tuple[str, bool]]:
@@ -296,9 +315,11 @@ def _base(versions: Sequence[_Version]) -> _Version:
     return base
 
 
-def _merge_day(versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
-    base = _base(versions)
-    day, merged = (base.day, dict(base.entries)) if base.sound else (_start_of(base.day), {})
+def _merge_day(base: _Version, versions: Sequence[_Version], commit: int) -> dict[str, bytes]:
+    day, merged = _start_of(base.day), dict[str, bytes]()
+    if base.sound:
+        day = base.day
+        merged = {key: value for key, value in base.entries.items() if key in base.history.entries}
     alive = [version for version in versions if not base.has_deleted(version)]
     unerased = [version for version in versions if not base.has_erased(version)]
     for number, version in enumerate(versions):

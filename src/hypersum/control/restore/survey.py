@@ -7,84 +7,53 @@ No count, version or deletion is decided again.
 
 import asyncio
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
+from contextlib import aclosing
 from dataclasses import dataclass, replace
 from time import monotonic
+
+from msgspec import structs
 
 from hypersum.control.nodes.disk_listing import list_blobs, list_folders
 from hypersum.control.nodes.heartbeat import Heartbeats
 from hypersum.control.restore.absent_nodes import Absence, absence, falls_short
-from hypersum.control.restore.histories import History, histories
-from hypersum.control.restore.merge_histories import joined, merge
+from hypersum.control.restore.found_journal import FoundJournal
+from hypersum.control.restore.histories import FoundBatch, History, histories
+from hypersum.control.restore.merge_histories import Merged, joined, merge
 from hypersum.control.restore.old_keys import OLD, old_catalog
-from hypersum.control.restore.reoffer import ORPHANS
+from hypersum.control.restore.restored import Restored
 from hypersum.control.restore.restored_tokens import (
     interim_tokens,
     machines_shut_out,
     remembered_tokens,
     restored_tokens,
 )
+from hypersum.control.restore.spill import Layer, Spill, all_in, days_in
 from hypersum.control.state.catalog_proof import names_text, newest
 from hypersum.control.state.incomplete_days import DOUBT, Doubt
-from hypersum.control.state.machine import HALTED, LINEAGE, WATERMARK, State, speaks_truly
-from hypersum.control.state.tables import MEMBERS, REVOKED, TAPS, TOKENS, under
+from hypersum.control.state.machine import LINEAGE, State, speaks_truly
+from hypersum.control.state.tables import MEMBERS, TAPS, TOKENS, under
 from hypersum.control.state.term import Term
-from hypersum.control.state.unexplained_blobs import UNEXPLAINED, unexplained_entries
-from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
+from hypersum.control.state.unexplained_blobs import unexplained_entries
+from hypersum.errors import HypersumError, Unavailable
 from hypersum.node.joining import ASKS_A_SECOND
 from hypersum.node.label import empty_remedies
 from hypersum.node.seat import may_have_been, unmounted_text
+from hypersum.periods import ranges_text
 from hypersum.plan import records
-from hypersum.plan.stored import Ref
+from hypersum.plan.changes import in_turn
 from hypersum.protocol import api
-from hypersum.protocol.messages import Echo, Read
+from hypersum.protocol.messages import Echo
 from hypersum.protocol.view import Grant
-from hypersum.protocol.watermark import Watermark
 from hypersum.protocol.witness import Lineage, Witness, witness_of
 from hypersum.store import layout
 from hypersum.store.blob_names import JOURNAL
 from hypersum.store.catalog import HEAD
-from hypersum.store.commits import Commits
-from hypersum.store.journal import PENDING, UNJOURNALLED, Batch
-from hypersum.work.site import all_of
+from hypersum.store.journal import Batch
+from hypersum.store.parts import read_parts
 
-RESTORING = "the catalog is being restored"
 COMMIT_MARGIN = 10**6  # Past any commit that only an absent node saw.
 JOIN_S = 8.0  # For the nodes that have yet to find the new coordinator. A crowd of them gets longer.
 POLL_S = 0.5
-READERS = 8
-
-
-@dataclass
-class Restored(Exception):
-    """Ends the halted term. The next one starts by writing this catalog."""
-
-    entries: dict[str, bytes]
-    commit: int  # Above every commit of every history.
-    lineage: Lineage
-
-    async def write(self, commits: Commits) -> None:
-        """If this is cut short the catalog stays halted, and the restore can be run again."""
-        commits.jump_past(self.commit)
-        old = await commits.catalog.read("")
-        # What only the old catalog has goes in before anything of it is replaced.
-        for key in sorted(self.entries, key=lambda key: not key.startswith((ORPHANS, UNEXPLAINED, REVOKED))):
-            if old.get(key) != self.entries[key]:
-                commits.stage_encoded({key: self.entries[key]})
-        stale = [
-            key
-            for key in sorted(old.keys() - self.entries.keys())
-            if key != HEAD and not key.startswith(UNJOURNALLED)
-        ]
-        # Each is taken for a prefix, and so may be that of a key which stays.
-        for at in range(0, len(stale), 1000):
-            commits.stage({}, prefixes := stale[at : at + 1000])
-            for key in (key for key in self.entries if key.startswith(tuple(prefixes))):
-                commits.stage_encoded({key: self.entries[key]})
-        # A lost history may have aborted any earlier id, and deleted its blobs.
-        forgotten = {LINEAGE: self.lineage, WATERMARK: Watermark(floor=self.commit)}
-        commits.stage({HALTED: RESTORING, **forgotten}, [PENDING])
-        await commits.flush()
 
 
 class _Unlisted(Unavailable):
@@ -96,7 +65,8 @@ class _Findings:
     """What the nodes that answer have, and what it would make."""
 
     found: Sequence[History]  # The one that stands comes first.
-    entries: dict[str, bytes]  # Without the tokens.
+    merged: Merged
+    present: Sequence[Layer]
     commit: int
     reached: int  # A node that knows more of the journal than this will object.
     last: Echo | None
@@ -104,22 +74,26 @@ class _Findings:
     gap: bool
     unrecorded: Sequence[str]  # Days that have blobs, and would have no record.
     unsigned: Sequence[str]  # The holders of journal blobs that were left out for lack of a signature.
+    unreadable: Mapping[str, str]  # Journal blobs that the nodes have listed, and why they weren't read.
 
     @property
     def is_whole(self) -> bool:
         return not self.gap and self.absence.tolerated
 
 
-async def plan_restore(term: Term, heartbeats: Heartbeats, call: api.Restore, admin_token: str) -> Restored:
+async def plan_restore(
+    term: Term, heartbeats: Heartbeats, call: api.Restore, backup: Sequence[Layer], admin_token: str
+) -> Restored:
     """Raises unless the journal is known to be whole, or the operator has given up what it lacks."""
+    call = structs.replace(call, backup=dict(in_turn(layer.rest for layer in backup).puts))
     if not speaks_truly(call.backup):
         raise HypersumError("the backup is of a catalog that was halted: give an earlier one, or none")
-    began_s, read = monotonic(), dict[str, Batch]()
+    began_s, journal = monotonic(), FoundJournal(term, trust_unsigned=call.trust_unsigned)
     while True:
         await heartbeats.fresh()
         _require_no_empty_folder(term.state)
         try:
-            findings = await _survey(term, call, read)
+            findings = await _survey(term, call, backup, journal)
         except _Unlisted:  # A node that has just joined is asked only once a heartbeat has named it.
             if monotonic() > began_s + JOIN_S:
                 raise
@@ -156,18 +130,26 @@ def _require_mounts(state: State, found: Sequence[History]) -> None:
                         raise HypersumError(unmounted_text(member, old.id))
 
 
-async def _survey(term: Term, call: api.Restore, read: dict[str, Batch]) -> _Findings:
-    """`read` keeps the journal's blobs from one survey to the next."""
+def _as_batch(layers: Sequence[Layer]) -> FoundBatch:
+    """Take a catalog's records for a checkpoint."""
+    entries = in_turn(layer.rest for layer in layers).puts
+    batch = Batch.of_catalog(entries, entries[LINEAGE])
+    return structs.replace(FoundBatch.of(batch, layers), changes=batch.changes)
+
+
+async def _present(term: Term) -> FoundBatch:
+    spill = Spill(term.storage.blobs.root)
+    async with aclosing(read_parts(term.commits)) as parts:
+        return _as_batch([await asyncio.to_thread(spill.layer, part) async for part, _ in parts])
+
+
+async def _survey(term: Term, call: api.Restore, backup: Sequence[Layer], journal: FoundJournal) -> _Findings:
+    """`call.backup` lacks the receipts, which are in `backup`."""
     state, listing, folders = term.state, await list_blobs(term, JOURNAL), await list_folders(term)
-    new, unsigned = [ref for ref in listing.found.values() if ref.blob not in read], set[str]()
-    for blob, (data, may_be_forged) in (await _read_journal(term, new)).items():
-        if may_be_forged and not call.trust_unsigned:
-            unsigned.update(listing.found[blob].holders)
-        else:
-            read[blob] = Batch.decode(data)
-    backups = [Batch.of_catalog(call.backup, call.backup[LINEAGE])] if HEAD in call.backup else []
-    stored, batches, ahead = await term.commits.catalog.read(""), [*read.values(), *backups], {**state.ahead}
-    current, seen = Batch.of_catalog(stored, stored[LINEAGE]), [echo.witness for echo in ahead.values()]
+    await journal.catch_up(list(listing.found.values()))
+    backups = [_as_batch(backup)] if HEAD in call.backup else []
+    current, batches, ahead = await _present(term), [*journal.batches(), *backups], {**state.ahead}
+    seen = [echo.witness for echo in ahead.values()]
     found = await asyncio.to_thread(histories, current, batches, seen)
     reached = max((batch.through for batch in batches), default=0)
     commit = max(reached, current.through, *(one.commit for one in seen)) + COMMIT_MARGIN
@@ -182,10 +164,11 @@ async def _survey(term: Term, call: api.Restore, read: dict[str, Batch]) -> _Fin
     unjournalled = [echo.witness for echo in ahead.values() if not echo.journalled]
     is_old = any(not any(history.past.includes(one) for history in found) for one in unjournalled)
     try:
-        old = await old_catalog(term, {} if backups else call.backup) if is_old or not batches else {}
+        old = await old_catalog(term, {} if backups else all_in(backup)) if is_old or not batches else {}
     except Unavailable as error:
         raise _Unlisted(str(error)) from error
-    if old and not (call.no_backup or (call.backup and not backups)):
+    has_backup = call.backup or days_in(backup)
+    if old and not (call.no_backup or (has_backup and not backups)):
         raise HypersumError(
             "the disks are of 0.4.0 or earlier, and hold no taps, sign-offs, tokens or revocations: give the "
             "newest backup of that release, or add --no-backup, and then check `tap list` and `token list`"
@@ -193,13 +176,14 @@ async def _survey(term: Term, call: api.Restore, read: dict[str, Batch]) -> _Fin
     gap = falls_short(found, reached, ahead.values())
     gap |= not (batches or old) and bool(folders.found)
     gap |= not (ahead or rivals or state.halted)  # No node knows of any catalog but this empty one.
-    entries |= await asyncio.to_thread(merge, found := joined(found), commit)
+    merged = await asyncio.to_thread(merge, found := joined(found), commit)
+    entries |= merged.entries
     gap |= bool(old and layout.days(entries))  # The migration would pass over what the disks have of those.
     if any(key.startswith(TOKENS) for key in old):  # That release left no tombstones, so they stand alone.
         found = [replace(found[0], entries=old), *found[1:]]
     entries |= {key: value for key, value in old.items() if not key.startswith(TOKENS)}
     # One that can't give a blob which is newer than all the others is no better than an absent one.
-    unread = (ref for blob, ref in listing.found.items() if blob not in read)
+    unread = (ref for blob, ref in listing.found.items() if blob not in journal.read)
     mute = {node for ref in unread if witness_of(ref.blob).commit > reached for node in ref.holders}
     recorded = {m.id: m for kind in (OLD + MEMBERS, MEMBERS) for m in under(entries, kind, api.Member)}
     answered = (listing.answered & folders.answered) - mute
@@ -224,7 +208,10 @@ async def _survey(term: Term, call: api.Restore, read: dict[str, Batch]) -> _Fin
     unrecorded = sorted(name for name in days if layout.day_key(name) not in entries)
     reached = commit if rivals else max([reached, *(echo.journalled for echo in ahead.values())])
     last = newest(ahead.values())
-    return _Findings(found, entries, commit, reached, last, absent, gap, unrecorded, sorted(unsigned))
+    merged, unread_ones = merged._replace(entries=entries), (sorted(journal.unsigned), journal.unreadable)
+    return _Findings(
+        found, merged, current.layers, commit, reached, last, absent, gap, unrecorded, *unread_ones
+    )
 
 
 def _rivals(found: Sequence[History], prefer: str | None) -> list[History]:
@@ -259,6 +246,12 @@ def _refusal(findings: _Findings) -> str:
         cause = f"{absent}, and the journal on the others has a gap: start them, or give a newer backup"
     else:
         cause = f"{absent}, and they may hold the journal's end: start them"
+    if findings.unreadable:
+        blobs = sorted(findings.unreadable)
+        cause = (
+            f"the nodes have {names_text(blobs)} of the journal, but can't give it "
+            f"({findings.unreadable[blobs[0]]}): mend that, and run this again. Without it, {cause}"
+        )
     if findings.unsigned:
         cause = (
             f"node {names_text(findings.unsigned)} has parts of the journal that no control node has signed: "
@@ -268,14 +261,16 @@ def _refusal(findings: _Findings) -> str:
     cost = "That gives up the changes that only they hold, and marks every day as possibly incomplete"
     if days:
         cost += (
-            f". It also leaves {names_text(days)} with no record: "
+            f". It also leaves {ranges_text(days)} with no record: "
             "their data stays on the disks, but they must be sent again to be read"
         )
+    if short := findings.merged.shortened:
+        cost += f". It drops receipts of {ranges_text(short)}, whose files must be sent again"
     return f"{cause}. If they are gone for good, add --without {max(1, len(absent.bad))}. {cost}"
 
 
 def _restored(term: Term, findings: _Findings, admin_token: str) -> Restored:
-    entries, commit, found = findings.entries, findings.commit, findings.found
+    entries, commit, found = findings.merged.entries, findings.commit, findings.found
     remembered = None
     if not findings.is_whole:
         entries[DOUBT] = records.encode(Doubt(term.now_s(), commit))
@@ -295,23 +290,5 @@ def _restored(term: Term, findings: _Findings, admin_token: str) -> Restored:
     ends = (Witness(*end) for history in reversed(found) for end in history.past.ends.items())
     reached = findings.reached if findings.is_whole else commit
     unnamed = commit if reached == commit else max(history.past.lineage.horizon for history in found)
-    return Restored(entries, commit, Lineage(tuple(ends), commit, (reached, commit), unnamed).trimmed())
-
-
-async def _read_journal(term: Term, refs: Sequence[Ref]) -> Mapping[str, tuple[bytes, bool]]:
-    """Return by blob its batch, and whether that may be forged. One that can't be read is left out."""
-    batches, waiting = dict[str, tuple[bytes, bool]](), iter(refs)
-
-    async def read() -> None:
-        for ref in waiting:
-            for node in ref.holders:
-                with suppress(NotFound, Corrupt, Unavailable):
-                    data = await term.follower.peers.call(
-                        term.state.members[node].endpoint, Read(ref, verified=True)
-                    )
-                    _, may_be_forged = batches[ref.blob] = term.follower.signing.batch_in(data)
-                    if not may_be_forged:
-                        break
-
-    await all_of(read() for _ in range(READERS))
-    return batches
+    lineage = Lineage(tuple(ends), commit, (reached, commit), unnamed).trimmed()
+    return Restored(entries, commit, lineage, findings.merged.receipts, findings.present)

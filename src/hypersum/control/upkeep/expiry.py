@@ -5,7 +5,7 @@ of room, replaced versions go first, and then the oldest days' captures.
 """
 
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 
 from msgspec.structs import replace
 
@@ -15,6 +15,7 @@ from hypersum.protocol.config import Settings
 
 MILESTONES = 8  # Captures outstay their time by at most an eighth.
 SHORT_GRACE_S = 3.0  # What a replaced version gets when disks are full.
+SPARE_RECEIPT_BYTES = 2**25  # So many stay in the catalog though snapshots list them, and outlast those.
 
 
 def pruned(
@@ -76,6 +77,20 @@ def _strengthened(day: Day, newest: Snapshot) -> Day:
     if day.shares and not newest.left_out:  # Its lists have them.
         day = replace(day, archived=newest.cutoff, shares=())
     return replace(day, snapshots=(*day.snapshots[:-1], replace(newest, weak=False)))
+
+
+def only_listed(
+    days: Mapping[str, Day], receipt_bytes: Mapping[str, int], is_redundant: Callable[[Day], bool]
+) -> list[Day]:
+    """Return the oldest days whose receipts the catalog has no room for, with those left to their lists."""
+    found, size = [], sum(receipt_bytes.values())
+    for name in sorted(receipt_bytes.keys() & days.keys()) if size > SPARE_RECEIPT_BYTES else ():
+        day, newest = days[name], days[name].newest
+        is_listed = newest and not (newest.weak or newest.left_out or day.shares or day.retracting)
+        if size > SPARE_RECEIPT_BYTES and is_listed and day.archived < day.included and is_redundant(day):
+            found.append(replace(day, archived=day.included))
+            size -= receipt_bytes[name]
+    return found
 
 
 def overdue(days: Collection[Day], before_s: float, *, now_s: float) -> list[Day]:

@@ -411,6 +411,9 @@ class Janitor:
             index.put(day)
         for day in expiry.secured(days, now_s, state.settings, is_redundant):
             index.put(day)
+        for day in expiry.only_listed(index.days, self._journal.receipt_bytes, is_redundant):
+            index.put(day)
+            del self._journal.receipt_bytes[day.day]
         before_s = now_s - state.settings.keep_captures_s
         held = self._thinner.take(expiry.to_thin(days, before_s))
         going = [day for day in days if day.day not in held]

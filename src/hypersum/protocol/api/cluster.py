@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
-from hypersum.protocol.api.calls import Call, Change, Day, Halts
+from hypersum.protocol.api.calls import Call, Change, Day, Halts, Name
 from hypersum.protocol.api.days import DayStatus
 from hypersum.protocol.api.nodes import NodeReport, Resource, Roster
 from hypersum.protocol.copies import DayUsage, Upkeep
@@ -78,7 +78,31 @@ class Discard(Change[None], frozen=True):
 
 
 class Backup(Call[dict[str, bytes]], frozen=True):
-    """Return the whole catalog."""
+    """Return the whole catalog, if it has under 256 MiB."""
+
+
+class BackupPart(Struct, frozen=True):
+    """All of a backup's parts in turn make the catalog. Each deletes some prefixes, and then puts records."""
+
+    puts: dict[str, bytes]
+    deletes: tuple[str, ...] = ()
+    is_last: bool = False
+
+
+class ReadBackup(Call[BackupPart], frozen=True):
+    """Return the next part of a backup, or the last one again. The caller makes up its id."""
+
+    id: Name
+    number: Annotated[int, Meta(ge=0)]
+
+
+class SendBackup(Call[None], frozen=True):
+    """Hand in one part of a backup for a restore."""
+
+    in_halt = "any"
+    id: Name
+    number: Annotated[int, Meta(ge=0)]
+    part: BackupPart
 
 
 class Restore(Change[list[DayStatus]], frozen=True):
@@ -90,6 +114,8 @@ class Restore(Change[list[DayStatus]], frozen=True):
     prefer: Literal["catalog", "disks"] | None = None  # If the cluster has been founded twice.
     no_backup: bool = False  # Do without the taps and tokens that only a backup of format 1 has.
     trust_unsigned: bool = False  # Believe blobs of the journal that no control node has signed.
+    backup_id: str = ""  # Of a backup that has been sent in parts, and how many it has.
+    backup_parts: Annotated[int, Meta(ge=0, le=2**20)] = 0
 
     @property
     def subject(self) -> tuple[str, ...]:
