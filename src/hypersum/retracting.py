@@ -144,9 +144,10 @@ def _chosen(
                 "its receipt. `--tap NAME --dry-run` lists a tap's files"
             )
         counted = [one for one in called if one.keys]
-        kinds = {(one.file.tap, one.file.start or one.file.receipt) for one in counted}
-        if len(kinds) > 1 or len({one.day for one in counted}) < len(counted):
-            some = [f"{one.file.tap}/{one.file.name} (receipt {one.file.receipt})" for one in counted]
+        kinds = {(one.file.tap, one.file.start or one.file.receipt) for one in called}
+        # One that has gone already may be what is meant, as when a command that was killed is run again.
+        if (counted and len(kinds) > 1) or len({one.day for one in counted}) < len(counted):
+            some = [f"{one.file.tap}/{one.file.name} (receipt {one.file.receipt})" for one in called]
             raise HypersumError(
                 f"{len(some):,} files are called {text!r}, such as {', '.join(some[:NAMED_FILES])}: "
                 "give TAP/NAME or a receipt"

@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+import hypersum
 from hypersum import build
 from hypersum.periods import start_s
 from tests.support.analysis.commands import read, run
@@ -94,3 +95,16 @@ def test_merged_packets_get_a_note_and_nothing_is_missing(add):
     assert not caveat(store, DAY, "offloading", hours=(11,))
     found = read(store, f"manifest {DAY}")
     assert (found["packets"], found["may_be_incomplete"]) == (600, False)
+
+
+def test_drops_that_add_up_to_over_64_bits_stop_no_publication(tmp_path):
+    for number in range(520):
+        writer = Writer().packets(NOON + 2 * number, 1)
+        for at in range(64):
+            start_s = NOON - 1 - 64 * number - at
+            writer.stating(2**48 - 1, start_s, NOON + 2 * number, by_system=2**48 - 1)
+        (tmp_path / "east").mkdir(exist_ok=True)
+        (tmp_path / f"east/{number}.pcapng").write_bytes(writer.data)
+    assert not build.build([tmp_path / "east"], tmp_path / "store", jobs=1, packets_only=True).refused
+    assert hypersum.open(tmp_path / "store").days()[0].packets == 520
+    assert dropped(tmp_path / "store", DAY)["east"][0] >= 2**53

@@ -152,11 +152,17 @@ def test_a_file_that_another_tap_has_sent_too_goes_only_on_the_operators_word(fo
     assert folder.holds(RIGHT.cells() + OTHER.cells(count))
 
 
-def test_what_an_earlier_release_took_goes_only_on_the_operators_word(tmp_path, monkeypatch):
+@pytest.mark.parametrize("has_grown", [False, True])
+@pytest.mark.parametrize("release", ["0.9.0", "0.10.0"])
+def test_what_an_earlier_release_took_goes_only_on_the_operators_word(
+    tmp_path, monkeypatch, release, has_grown
+):
     monkeypatch.chdir(tmp_path)
-    unpack("0.9.0")
+    unpack(release)
+    if has_grown:
+        run("build", "captures/north/grown.pcap", "--out", "build")
     store, tap = hypersum.open("build"), min(view("build", stores.DAY).manifests[stores.DAY].taps)
-    with pytest.raises(HypersumError, match=r"from a release before 0\.10\.0.*--equal-too"):
+    with pytest.raises(HypersumError, match=r"from a release before 0\.11\.0.*--equal-too"):
         store.retract(stores.DAY, tap=tap)
     store.retract(stores.DAY, tap=tap, equal_too=True)
     assert tap not in view("build", stores.DAY).manifests[stores.DAY].taps
@@ -318,4 +324,14 @@ def test_a_retraction_that_fails_leaves_no_trace(folder, mishap):
     folder.add("east/right.pcap", RIGHT.pcap())
     assert folder.holds(RIGHT.cells() + WRONG.cells()) and "wrong" not in str(folder.notes())
     folder.retract(tap="west")
+    assert folder.holds(RIGHT.cells())
+
+
+def test_a_repeated_command_does_not_take_the_right_file_of_that_name(folder):
+    folder.retract(file="wrong.pcap")
+    folder.add("east/wrong.pcap", OTHER.pcap())
+    with pytest.raises(HypersumError, match=r"2 files are called 'wrong\.pcap'"):
+        folder.retract(file="wrong.pcap")
+    assert folder.holds(RIGHT.cells() + OTHER.cells())
+    folder.retract(file="east/wrong.pcap")
     assert folder.holds(RIGHT.cells())

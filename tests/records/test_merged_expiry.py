@@ -141,6 +141,7 @@ OTHERS = {
     **dict.fromkeys(("last_version", "deleted", "recounted_for", "rebuilt", "step", "halvings"), 2),
     **dict.fromkeys(("expired_at", "wrong_version", "taken_version", "taken_cutoff", "retractions"), 2),
     "erased": 1,
+    "equals_from": 1,
     "off_site_files": b"files",
     "mended": (b"first", b"copy"),
     "resumed": ("west",),

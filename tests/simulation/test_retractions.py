@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from contextlib import closing
 from unittest.mock import patch
 
 import pytest
@@ -17,6 +18,7 @@ from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from tests.simulation.captures import File, file_of, spliced
 from tests.simulation.judge import now_s
+from tests.simulation.live import Followed
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.restores import Restored, RestoreJudge
 from tests.support.simulation.days import is_sound
@@ -251,5 +253,74 @@ def test_a_sifting_does_not_stand_still_for_itself():
             await reach(cluster, await ask_to_retract(cluster))
         assert now_s() - began_s < MOST_STILL_S / 4  # On the simulated clock.
         await is_sound(cluster, 5)
+
+    simulate(scenario(), 0)
+
+
+def held_up():
+    return patch.object(Runner, "run", side_effect=Busy("held up"))
+
+
+async def undo(cluster, *names):
+    ids = tuple(file.id for file in await cluster.ask(api.ListRetracted(DAY)) if file.name in names)
+    return await cluster.ask_once(api.Retract(DAY, ids, undo=True))
+
+
+@pytest.mark.parametrize("way_out", ["undo", "salvage"])
+def test_one_that_an_open_day_cannot_finish_can_be_called_off_and_its_caller_is_told(way_out):
+    async def scenario():
+        cluster = await started()
+        await publish(cluster, [WRONG, FILES[0]])
+        await asyncio.sleep(60)
+        cluster.lose_everywhere(cluster.judge.receipts(DAY)[1].segment.upload)
+        goal = await ask_to_retract(cluster)
+        await asyncio.sleep(30)
+        await (undo(cluster, WRONG.name) if way_out == "undo" else cluster.ask(api.Salvage(DAY)))
+        assert await packets(cluster) == 305
+        status = await cluster.ask(api.GetDay(DAY))
+        assert not goal.is_reached(status) and "has been called off" in goal.obstacle(status)
+
+    simulate(scenario(), 0)
+
+
+def test_an_undo_waits_while_what_stays_retracted_would_strand_its_append(tmp_path):
+    async def scenario():
+        cluster = Followed([WRONG], tmp_path, [WRONG], "abca", Settings())
+        await cluster.start_all()
+        cluster.judge.require, cluster.judge.on_ack = lambda *_: None, lambda *_: None  # They go by names.
+        with closing((tap := cluster.taps[0]).chain):
+            for label, count in ("wrong", 200), ("right", 300):
+                tap.path.write_bytes((prefix := File(label, WRONG.packets[:count])).data)
+                append = tap.chain.cut(closed=True)
+                tap.chain.advance(append, await cluster.append(label, WRONG.name, append, prefix))
+        await cluster.send(FILES[0])
+        ledger = Ledger(one.record for one in await cluster.ask(api.ListReceipts(DAY)))
+        ids = {file.tap: file.id for file in files_of(ledger) if file.name == WRONG.name}
+        with held_up():
+            goal = await cluster.ask(api.Retract(DAY, tuple(ids.values())))
+            with pytest.raises(Busy, match="undo them together"):
+                await cluster.ask_once(api.Retract(DAY, (ids["right"],), undo=True))
+        await reach(cluster, goal)
+        await cluster.ask(api.Retract(DAY, (ids["right"],), undo=True))
+        assert (await cluster.send(File("right", WRONG.packets))).new_packets == 300
+        assert await packets(cluster) == 305
+
+    simulate(scenario(), 0)
+
+
+def test_a_restore_takes_no_equal_file_that_only_the_other_history_knew_of():
+    async def scenario():
+        cluster = await started("abc" * 3)
+        cluster.judge.require, fork = lambda *_: None, Fork(cluster)
+        cluster.judge.on_ack = lambda *_: None
+        await fork.true_history([WRONG, FILES[0]])
+        assert (await cluster.send(MISNAMED)).duplicate
+        await publish(cluster, [FILES[1]], DAY)
+        await fork.side_history()
+        with held_up():
+            await ask_to_retract(cluster)
+            await fork.restore()
+        await asyncio.sleep(20)
+        assert await packets(cluster) == 310
 
     simulate(scenario(), 0)

@@ -124,6 +124,8 @@ class Day(Struct, frozen=True, omit_defaults=True):
     unlisted_senders: tuple[str, ...] = ()  # The taps in its publication that were not listed.
     retracting: bool = False  # Its next round starts from nothing, without the files that are retracted.
     retractions: int = 0  # How many such rounds it has had.
+    # The receipts from this index on are known to have their notes of equal files: see `store/equals.py`.
+    equals_from: int | None = None
 
     @property
     def newest(self) -> Snapshot | None:
@@ -294,6 +296,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
             packets=self.packets + packets,
             first_received_s=self.first_received_s or now_s,
             last_received_s=now_s,
+            equals_from=self.receipts if self.equals_from is None else self.equals_from,
         )
 
     def resumed_by(self, tap: str) -> "Day":
@@ -354,6 +357,10 @@ class Day(Struct, frozen=True, omit_defaults=True):
             gone = "some" if day.unkept > day.expired else day.expired
             raise HypersumError(f"{day.day} can't be rebuilt: {gone} of its captures are no longer kept")
         return replace(day, rebuild=day.last_version + 1, called_off="")
+
+    def without_recount(self, why: str) -> "Day":
+        """Call off the rebuild or the retraction that it owes. Its newest snapshot stays."""
+        return replace(self, rebuild=0, retracting=False, called_off=why)
 
     def has_old_rule(self, rule: int) -> bool:
         """Whether an earlier parser counted some of it, and all its captures are kept to count again."""

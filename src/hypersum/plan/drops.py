@@ -23,6 +23,7 @@ from hypersum.plan.receipt import Receipt, Segment
 from hypersum.plan.stored import Piece, pack
 
 HOUR_S = 3600
+MOST_TOLD = 2**53  # More than any tap can drop, and exact in JSON. Captures can state any sum.
 
 
 def statements_of(segment: Segment) -> tuple[Statement, ...]:
@@ -137,7 +138,7 @@ def _drops(tap: _Tap, midnight: int) -> tuple[Drop, ...]:
         first_s, end_s = max(drop.start_s - midnight, -1), min(drop.end_s - midnight, DAY_S + 1)
         if (drop.packets or drop.doubtful) and first_s < DAY_S and end_s > 0:
             old = joined.get(hours := (first_s // HOUR_S, (end_s - 1) // HOUR_S), Drop(first_s, end_s, 0))
-            counts = old.packets + drop.packets, old.doubtful + drop.doubtful
+            counts = min(old.packets + drop.packets, MOST_TOLD), min(old.doubtful + drop.doubtful, MOST_TOLD)
             joined[hours] = Drop(min(old.start_s, first_s), max(old.end_s, end_s), *counts)
     return tuple(joined[hours] for hours in sorted(joined))
 

@@ -14,10 +14,10 @@ from msgspec.structs import replace
 from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.plan.retracted import Retracted
+from hypersum.store.catalog import KEYS_A_CHANGE
 from hypersum.store.commits import Commits
 
 PREFIX = "retracted/"
-WORDS_A_COMMIT = 1000
 
 
 def by_day(entries: Mapping[str, bytes]) -> dict[str, dict[str, Retracted]]:
@@ -90,5 +90,5 @@ class Retractions:
 
     def save(self) -> None:
         words, self._unsaved = iter(self._unsaved.items()), {}
-        while some := dict(islice(words, WORDS_A_COMMIT)):
+        while some := dict(islice(words, KEYS_A_CHANGE)):
             self._commits.stage(some)

@@ -1,7 +1,7 @@
 """Takes an operator's retraction into a catalog, for a folder and for a cluster alike."""
 
 import logging
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -33,22 +33,28 @@ def checked(
     require_separable(day, ledger, going := [*files, *standing])
     if not equal_too:
         _require_no_equals(index, day, {at: ledger.receipts[at] for at in indexes_of(ledger, going)})
-    return files
+    return [replace(file, equal_too=equal_too) for file in files]
+
+
+def _require_none_resting(index: DayIndex, day: str, going: Iterable[Receipt]) -> None:
+    if resting := index.equals.resting_on(day, going):
+        names = sorted({f"{one.tap}/{one.name}" for one in resting})
+        raise HypersumError(
+            f"{day} would also lose {', '.join(names[:NAMED_FILES])}, which was acknowledged as equal to "
+            "what would be retracted, so its own tap may have removed it. If it is to count, keep a copy to "
+            "send afterwards, as with `hypersum packets`. Then add --equal-too"
+        )
 
 
 def _require_no_equals(index: DayIndex, day: Day, going: Mapping[int, Receipt]) -> None:
     """Raise unless it is known that no other tap was acknowledged for one of these receipts, by index."""
-    if resting := index.equals.resting_on(day.day, going.values()):
-        names = sorted({f"{one.tap}/{one.name}" for one in resting})
-        raise HypersumError(
-            f"{day.day} would also lose {', '.join(names[:NAMED_FILES])}, which was acknowledged as equal to "
-            "what would be retracted, so its own tap may have removed it. If it is to count, keep a copy to "
-            "send afterwards, as with `hypersum packets`. Then add --equal-too"
-        )
+    _require_none_resting(index, day.day, going.values())
     for at, receipt in sorted(going.items()):
         is_taken_back = day.taken_from and at < day.taken_cutoff
-        if is_taken_back or any(hour.span is None for hour in receipt.segment.census.hours):
-            source = "an archive" if is_taken_back else "a release before 0.10.0"
+        first = receipt.compacts_from - 1 if receipt.compacts_from else at
+        is_old = day.equals_from is None or first < day.equals_from or receipt.segment.old
+        if is_old or any(hour.span is None for hour in receipt.segment.census.hours):
+            source = "an archive" if is_taken_back else "a release before 0.11.0"
             raise HypersumError(
                 f"{day.day} has {receipt.tap}/{receipt.name} from {source}, which doesn't record whether "
                 "another tap has sent the same file, and then removed it. That would go too. "
@@ -59,8 +65,8 @@ def _require_no_equals(index: DayIndex, day: Day, going: Mapping[int, Receipt]) 
 def owing(day: Day, now_s: float) -> Day:
     """Return a day that is to be added up without its retracted files. An open one stays unpublished."""
     if day.publication:  # If its captures have expired, it is sifted instead.
-        day = replace(day.request(now_s), rebuild=day.last_version + 1, called_off="")
-    return replace(day, retracting=True, draft=None, step=0)
+        day = replace(day.request(now_s), rebuild=day.last_version + 1)
+    return replace(day, retracting=True, called_off="", draft=None, step=0)
 
 
 async def ledger_to_add(index: DayIndex, site: Site, day: Day) -> Ledger:
@@ -77,6 +83,8 @@ async def owe_after_restore(index: DayIndex, now_s: float) -> None:
         try:
             if indexes_of(ledger := await index.ledger(name), files):
                 require_separable(index.day(name), ledger, files)
+                unasked = indexes_of(ledger, (file for file in files if not file.equal_too))
+                _require_none_resting(index, name, [ledger.receipts[at] for at in unasked])
                 index.put(owing(index.day(name), now_s))
         except (Unavailable, NotFound, Corrupt):  # Its receipts can't be read now.
             if index.day(name).keeps_all:

@@ -29,6 +29,7 @@ READ_AGAIN_S = 5.0  # Nodes that are still reading a day's matrix are asked this
 TRUST_READ_S = 600.0
 
 Days = tuple[str, ...]  # All that keep some blob.
+_Needed = tuple[dict[Holding, int], set[tuple[str, str]]]
 
 
 @dataclass(frozen=True)
@@ -62,6 +63,8 @@ class _Totals:
             for kept, copies in trouble.lost.items():
                 for day in kept.days:
                     self.lost[day][kept] = copies
+        self.losses = {day: Loss(_stripes(lost)) for day, lost in self.lost.items()}
+        self.needed = dict[str, tuple[object, _Needed]]()  # By day, with what that was worked out from.
         self.captures = Counter[Days]()
         for section, by_days in sizes.items():
             self.captures.update(
@@ -273,16 +276,24 @@ class Redundancy:
         return self._totals.lost.keys() | self._totals.missing.keys()
 
     def is_lost(self, day: str, receipt: Receipt) -> bool:
-        return Loss(_stripes(self._totals.lost.get(day, ()))).has(receipt)
+        return day in self._totals.losses and self._totals.losses[day].has(receipt)
 
     def lost(self, day: str) -> dict[Holding, int]:
         """Return the copies that each lacks. A capture whose packets all lie in sound ones is no loss."""
         return self._lost(day)[0]
 
-    def _lost(self, day: str) -> tuple[dict[Holding, int], set[tuple[str, str]]]:
+    def _lost(self, day: str) -> _Needed:
         """Also return each lost capture's origin and id. A batch has many, and its `Holding` names one."""
-        lost = self._totals.lost.get(day, {})
-        if not ((loss := Loss(_stripes(lost))).captures and (ledger := self._index.loaded(day))):
+        if day not in self._totals.lost:
+            return {}, set()
+        known, basis = self._totals.needed, self._index.basis([day])
+        if day not in known or known[day][0] != basis:
+            known[day] = basis, self._needed(day)
+        return known[day][1]
+
+    def _needed(self, day: str) -> _Needed:
+        lost = self._totals.lost[day]
+        if not ((loss := self._totals.losses[day]).captures and (ledger := self._index.loaded(day))):
             return dict(lost), {(kept.origin, kept.receipt) for kept in lost if kept.receipt}
         receipts = ledger.receipts
         gone = {index: receipt.segment for index, receipt in enumerate(receipts) if loss.has(receipt)}

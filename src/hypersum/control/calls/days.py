@@ -95,7 +95,9 @@ class Days:
 
     def needs_attention(self, day: Day) -> bool:
         """Whether its status says more than that all of it is published."""
-        is_failing = day.day in self._rounds.failing or bool(self._tabler.obstacle(day.day))
+        is_failing = day.day in self._rounds.failing or bool(
+            self._tabler.obstacle(day.day) or self._rounds.fault(day.day)
+        )
         return day.day in self._index.open_days or is_failing or self._doubts.covers(day)
 
     def sign_off(self, call: api.SignOff) -> None:
@@ -198,7 +200,7 @@ class Days:
         return tuple(found)
 
     def status(self, day: Day, tap_names: api.TapNames = "all") -> api.DayStatus:
-        failure = self._rounds.failure(day.day)
+        failure, fault = self._rounds.failure(day.day), self._rounds.fault(day.day)
         is_named = tap_names == "all" or (tap_names == "open" and day.published < day.receipts)
         unsigned = day.expected_taps(self._state.listed_taps).difference(day.signed_off) if is_named else ()
         withdrawal = day.withdrawal_ids[-1][1] if day.withdrawal_ids else ""
@@ -214,8 +216,8 @@ class Days:
             late=day.awaited and self._term.now_s() - day.requested_s > LATE_S,
             signed_off=day.signed_off if is_named else (),
             unsigned_taps=tuple(sorted(unsigned)),
-            waiting_for=failure.reason,
-            alarm=failure.alarm,
+            waiting_for=fault or failure.reason,
+            alarm=bool(fault),
             left_out=day.newest.left_out if day.newest else (),
             doubtful=self._doubts.covers(day),
             life=day.deleted,

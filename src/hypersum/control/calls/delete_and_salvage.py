@@ -73,9 +73,9 @@ class Losses:
         if (loss := found or self._require_loss(name)).receipts:
             raise HypersumError(f"the receipts of {name} are lost, so nothing can be added to it")
         receipts, day = (ledger := await self._index.ledger(name)).receipts, self._day(name)
-        if loss.captures and day.rebuild > day.last_version:
+        if loss.captures and (day.rebuild > day.last_version or day.retracting):
             self._rounds.forget(name)
-            self._index.put(day := replace(day, rebuild=0))
+            self._index.put(day := day.without_recount("`hypersum salvage` was run" * day.retracting))
         wanted = day.receipts if call.receipts is None else call.receipts
         if day.publication:  # Every later snapshot would be a publication, so it stays as it is.
             if loss.snapshot and (loss.captures or not day.keeps_all):
@@ -177,6 +177,8 @@ class Losses:
 
     def _require_stuck(self, day: Day) -> list[Receipt]:
         """Return the receipts that it can't do without, if they are why."""
+        if self._rounds.fault(day.day):
+            return []
         name, loss = day.day, self._require_loss(day.day)
         if loss.receipts:
             return []

@@ -1,11 +1,15 @@
 """The coordinator's answers to `retract`. The day's next round does the work: see plan/retraction.py."""
 
+from collections.abc import Collection
+
 from msgspec.structs import replace
 
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.state.term import Term
 from hypersum.control.upkeep.early_expiry import RoomMaker
+from hypersum.errors import Busy, HypersumError
 from hypersum.plan.retracted import Retracted
+from hypersum.plan.retraction import indexes_of, require_separable
 from hypersum.protocol import api
 from hypersum.store.index import DayIndex
 from hypersum.work.retracting import checked, owing
@@ -18,24 +22,42 @@ class Retracting:
     async def list_retracted(self, call: api.ListRetracted) -> list[Retracted]:
         return self._index.retractions.standing(call.day)
 
+    async def _goes_on_without(self, name: str, ids: Collection[str]) -> bool:
+        """Return whether a retraction under way has anything left to do once these are undone."""
+
+        def others() -> list[Retracted]:
+            return [file for file in self._index.retractions.standing(name) if file.id not in ids]
+
+        if not (self._index.day(name).retracting and others()):
+            return False
+        ledger = await self._index.ledger(name)
+        if not (day := self._index.day(name)).retracting or not day.keeps_all:  # A tap can't go in part.
+            return False
+        try:
+            require_separable(day, ledger, others())
+        except HypersumError as error:
+            raise Busy(
+                f"what stays retracted can't go without it, so this waits until all has gone from {name}. "
+                "To call that off, undo them together"
+            ) from error
+        return bool(indexes_of(ledger, others()))
+
     async def retract(self, call: api.Retract) -> api.Goal:
-        index, name, now_s = self._index, call.day, self._term.now_s()
+        index, name, goes_on = self._index, call.day, True
         if call.undo:
+            goes_on = await self._goes_on_without(name, call.files)
             files = [file for file in index.retractions.standing(name) if file.id in call.files]
         elif files := checked(index, name, await index.ledger(name), call.files, equal_too=call.equal_too):
             self._room.require_room_to_rebuild(index.day(name))
-        day = index.day(name)
+        day, now_s = index.day(name), self._term.now_s()
         if files and not call.dry_run:
             index.retractions.say(day, files, now_s, stands=not call.undo)
             index.retractions.save()
             index.edits[name] += 1  # An offer that is being judged starts again.
-            if day.retracting and call.undo and not day.keeps_all:  # A tap can't go in part.
-                self._rounds.forget(name)
-                index.put(replace(day, rebuild=0, called_off="a retraction was undone"))
-                day = index.day(name)
-            elif day.retracting or not call.undo:
+            if goes_on or day.retracting:
                 self._rounds.forget(name)  # A round that is under way goes by the words before.
-                self._rounds.ask(day := owing(day, now_s))
+                day = owing(day, now_s) if goes_on else day.without_recount("a retraction was undone")
+                self._rounds.ask(day)
         goal = api.Goal(0, 0, day.deleted, since=self._term.witness)
         if call.dry_run or not day.retracting:
             return goal

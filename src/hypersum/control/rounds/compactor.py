@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 from hypersum.control.state.term import Term
 from hypersum.errors import HypersumError, Refused, Unavailable
+from hypersum.node.transport import as_error
 from hypersum.plan import compaction as planning
 from hypersum.plan.compaction import Compaction, compaction, is_in_table, renewed, room_in, runs
 from hypersum.plan.day import Day
@@ -22,6 +23,7 @@ from hypersum.plan.receipt import Segment
 from hypersum.plan.stored import Stripe
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Boots, Compact
+from hypersum.store.catalog import KEYS_A_CHANGE
 from hypersum.store.index import DayIndex
 from hypersum.store.waiting import wait_at_most
 
@@ -98,7 +100,7 @@ class Compactor:
                 del self._ready[day][head]
             elif one.indexes[-1] < cutoff:
                 found.append(one)
-        return found
+        return found[:KEYS_A_CHANGE]  # The round's commit deletes a key for each.
 
     def take(self, day: str, listed: list[Compaction]) -> None:
         """Call this in the same step as the commit, so that their blobs are spared up to it."""
@@ -146,14 +148,14 @@ class Compactor:
             ledger = self._index.loaded(name)
             if not ledger or (day.publication and now_s - day.last_received_s > FILLING_S):
                 continue
-            for head in [head for head in ledger.chains if (name, head) not in self._busy]:
-                if not ((look := looks.get((name, head))) and _holds(look, day, ledger, head, now_s)):
-                    look = self._look(day, ledger, head, now_s)
-                self._looks[name, head] = look
-                if look.ripe:
-                    due.append(
-                        _Job(name, look.ripe, [ledger.receipts[at].segment for at in look.ripe], look.owed)
-                    )
+            with self._term.day_faults.kept_in(name, "compaction"):
+                for head in [head for head in ledger.chains if (name, head) not in self._busy]:
+                    if not ((look := looks.get((name, head))) and _holds(look, day, ledger, head, now_s)):
+                        look = self._look(day, ledger, head, now_s)
+                    self._looks[name, head] = look
+                    if look.ripe:
+                        segments = [ledger.receipts[at].segment for at in look.ripe]
+                        due.append(_Job(name, look.ripe, segments, look.owed))
         return sorted(due, key=lambda job: job[:2])
 
     def _look(self, day: Day, ledger: Ledger, head: bytes, now_s: float) -> _Look:
@@ -208,8 +210,8 @@ class Compactor:
                             await asyncio.sleep(TICK_S / 4)
                 self._ready[name].pop(head, None)
                 del self._boots[segment.upload]
-        except HypersumError as error:
-            log.warning("%d appends of %s are not compacted yet: %s", len(run), name, error)
+        except Exception as error:
+            log.warning("%d appends of %s are not compacted yet: %s", len(run), name, as_error(error))
             await asyncio.sleep(RETRY_S)
         finally:
             self._busy.discard((name, head))

@@ -66,6 +66,7 @@ class Failure:
 
     reason: str = ""
     alarm: bool = False  # A count didn't add up. The same round would fail again, so an operator must ask.
+    is_unforeseen: bool = False  # It raised what no part of the program expects.
     missing: frozenset[str] = frozenset()  # The keys of receipts whose captures it needs, and couldn't read.
     absent: frozenset[str] = frozenset()  # The nodes that were down at its start or its end.
     full: bool = False  # A disk had no room for it.
@@ -306,8 +307,13 @@ class Runner:
         self._steps.on_end(name, len(new.receipts))
         self._contents.pop(name, None)
         self._contents[name] = pointer.manifest, written
-        if len(self._contents) > CACHED_DAYS:
-            del self._contents[min(self._contents, key=lambda other: index.day(other).packets)]
+        if (
+            len(self._contents) > CACHED_DAYS
+        ):  # Of those that no round is owed, the longest unused goes first.
+            others = list(self._contents)[:-1]
+            owed = (other for other in others if other in index.open_days)
+            idle = (other for other in others if other not in index.open_days)
+            del self._contents[next(idle, None) or min(owed, key=lambda other: index.day(other).packets)]
         if WHOLE_DAY in contents.periods and len(pages := contents.periods[WHOLE_DAY].bands) > 1:
             self._term.handle(events.BandsCut(name, tuple(page.lo for page in pages)))
         tasks = [sum(level.tasks for level in band.levels) for band in round_.bands]

@@ -15,7 +15,7 @@ from hypersum.control.rounds.priority import LARGE_TILES, STEP_TILES, Need, choo
 from hypersum.control.rounds.runner import Failure, Runner, Running
 from hypersum.control.rounds.standing_back import StandingBack
 from hypersum.control.state.term import Term
-from hypersum.errors import Busy, Corrupt, DiskFull, InvariantError, NotFound, Unavailable
+from hypersum.errors import Busy, Corrupt, DiskFull, HypersumError, InvariantError, NotFound, Unavailable
 from hypersum.node.transport import as_error
 from hypersum.plan.bands import MANY_LEAVES
 from hypersum.plan.day import Day
@@ -136,6 +136,12 @@ class Rounds:
     def failure(self, day: str) -> Failure:
         return self._failures.get(day) or Failure()
 
+    def fault(self, day: str) -> str:
+        """Return why the day keeps failing, if no node, disk or file that comes back would mend that."""
+        failure = self.failure(day)
+        is_broken = failure.alarm or (failure.is_unforeseen and failure.tries >= QUICK_TRIES)
+        return failure.reason if is_broken else self._term.day_faults.of(day)
+
     def missing(self, day: str) -> frozenset[str]:
         """Return the keys of the receipts that its rounds can't read, unless a node has come back since."""
         failure = self.failure(day)
@@ -174,6 +180,7 @@ class Rounds:
     def forget(self, day: str) -> None:
         self.cancel(day)
         self._failures.pop(day, None)
+        self._term.day_faults.forget(day)
         self.runner.forget(day)
 
     def on_damage(self, day: str) -> None:
@@ -196,7 +203,7 @@ class Rounds:
                 names = () if self._state.halted else dict.fromkeys((*self._index.open_days, *self._failures))
                 self._asked.intersection_update(self._index.open_days)
                 days = list(map(self._index.day, names))
-                ready = self._needs([day.day for day in days if self._consider(day)])
+                ready = self._needs([day.day for day in days if self._may_start(day)])
                 for name in choose(ready.values(), [one.need for one in self._running.values()], monotonic()):
                     del self._ready_s[name]
                     day, salvage = self._index.day(name), self.failure(name).salvage is not None
@@ -229,6 +236,11 @@ class Rounds:
             self._unfit.add(day.day)
             self.forget(day.day)
         return day
+
+    def _may_start(self, day: Day) -> bool:
+        with self._term.day_faults.kept_in(day.day, "scheduling"):
+            return self._consider(day)
+        return False
 
     def _consider(self, day: Day) -> bool:
         """Return whether a day's round may start now."""
@@ -328,6 +340,7 @@ class Rounds:
         except Exception as error:
             failure = self._failures[name]
             failure.alarm, failure.full = isinstance(error, InvariantError), isinstance(error, DiskFull)
+            failure.is_unforeseen = not isinstance(error, HypersumError | OSError | MemoryError)
             if isinstance(error, CapturesMissing):
                 failure.missing = error.keys
                 failure.leaves.on_missed_capture()

@@ -149,9 +149,12 @@ class Tabler:
             for name in list(self._owed):
                 if not _can_go_on(day := self._index.day(name)) or _is_rebuilding(day):
                     del self._owed[name]
-            for day in [] if self._term.state.halted else list(self._index.unsettled_days.values()):
-                self._take_over(day)
-            due = [day.day for day in self._index.unsettled_days.values() if self._is_due(day)]
+            due = []
+            for name, day in list(self._index.unsettled_days.items()):
+                with self._term.day_faults.kept_in(name, "table"):
+                    if not self._term.state.halted:
+                        self._take_over(day)
+                    due += [name] * self._is_due(self._index.day(name))
             # On full disks a step may take room only if no captures can go without it.
             state = self._term.state
             is_full = due and state.crowded and self._term.has_captures_to_expire()

@@ -20,6 +20,7 @@ from hypersum.protocol.placement import Layout, without_catalogs
 from hypersum.protocol.tls_names import key_host
 from hypersum.protocol.view import Grant, Tokens, View
 from hypersum.protocol.witness import Lineage, Witness
+from hypersum.store.catalog import KEYS_A_CHANGE
 
 T = TypeVar("T")
 
@@ -273,4 +274,5 @@ class Tables:
     def _put_taps(self, *taps: api.Tap) -> Iterator[Effect]:
         self.taps |= {tap.name: tap for tap in taps}
         self.writers |= {tap.name: tap.writers for tap in taps if tap.writers}
-        yield Stage({TAPS + tap.name: tap for tap in taps})
+        for at in range(0, len(taps), KEYS_A_CHANGE):
+            yield Stage({TAPS + tap.name: tap for tap in taps[at : at + KEYS_A_CHANGE]})

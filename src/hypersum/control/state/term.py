@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from time import monotonic
 
 from hypersum.control.state.capacities import ROOM, Capacities
+from hypersum.control.state.day_faults import DayFaults
 from hypersum.control.state.events import Event, Log, Recheck, Stage
 from hypersum.control.state.leases import Leases
 from hypersum.control.state.loads import Saturation
@@ -40,7 +41,7 @@ class Term:
         self.capacities = Capacities(self.state, commits, entries)
         self.unexplained = UnexplainedBlobs(commits, entries)
         self.appended_s = float("-inf")  # When the last append was recorded.
-        self.saturation, self.pace = Saturation(), Pace()
+        self.saturation, self.pace, self.day_faults = Saturation(), Pace(), DayFaults()
         self.makes_room = False  # For some file, though uploads go on.
         self.repair_share = self.owed_share = 0.0  # As in `Heartbeat`.
         self.owes_audit = True  # Likewise.

@@ -79,13 +79,15 @@ class Goal(Struct, frozen=True):
 
     def is_reached(self, status: DayStatus) -> bool:
         covered = status.published >= self.cutoff and status.version >= self.version
-        covered &= not (self.retracts and status.retracting)
+        covered &= not (self.retracts and (status.retracting or status.called_off))
         return covered and status.rebuilt >= self.rebuilt and self.life in (None, status.life)
 
     def obstacle(self, status: DayStatus) -> str:
         """Return why it will never be reached, if that is so."""
         if self.life not in (None, status.life):
             return f"{status.day} has been deleted meanwhile"
+        if self.retracts and status.called_off:
+            return f"the retraction from {status.day} has been called off, since {status.called_off}"
         if status.rebuilt < self.rebuilt and status.called_off:
             return f"the rebuild of {status.day} has been called off, since {status.called_off}"
         if status.rebuilt < self.rebuilt and not status.requested:
