@@ -59,7 +59,7 @@ The first version judged only which *blobs* others need. But an entry also hides
 | A cluster answered with its expired version, though a later life had more files | It refuses unless a life with just those files stands |
 | `--check` passed over a removed day in a second archive, which by then had the only copy | Only the home is excused |
 | On a single server the clock's majority is one clock, so a jump of years would have emptied the home | A day is only as old as the number of later days that taps have sent |
-| Removing or thinning a day took the blobs that a second site was just writing an entry for | The one leaves a mark in `deleting/` and then lists the entries. The other writes its entry and then lists the marks and the blobs, and takes the entry away again if it finds a mark or misses a blob |
+| Removing or thinning a day took the blobs that a second site was just writing an entry for | The one leaves a mark in `deleting/` and then lists the entries. The other writes its entry and then lists the marks and the blobs, and fails if it finds a mark or misses a blob. At first it also took the entry away, which [could lose a day](bugs/O1009.md) |
 
 For the clock, the run's own time is no second witness, since cron runs on that server. The first rule counted up to the newest published day, so one stray day within a jump aged all the real ones, and so did a tap on the server's own clock. Counting every published day fails too, since one damaged file makes hundreds. So a day counts if a tap has signed it off or it has expired, which stray times alone never bring about, and it counts once whatever its date. The price is that each day without traffic keeps the older ones a day longer.
 

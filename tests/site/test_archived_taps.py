@@ -85,3 +85,26 @@ def test_a_damaged_list_is_named_holds_up_no_day_and_is_written_again(start_clus
     assert cells_of(new.store, FIRST) == cells
     old.archive(FIRST, tmp_path)
     assert seed(new, tmp_path) == {"east": (0, 0)}
+
+
+def test_a_damaged_old_list_hides_no_other_and_a_check_names_it(start_cluster, tmp_path):
+    old, new = Site(start_cluster), Site(start_cluster)
+    old.call(api.SetTap("east", True))
+    old.send(FIRST, 1)
+    old.archive(FIRST, tmp_path)
+    [path] = (tmp_path / "taps").iterdir()
+    old.call(api.SetTap("west", True))
+    old.archive(FIRST, tmp_path)
+    path.write_bytes(b"[]")
+    assert path.name in run("archive", "all", "--to", tmp_path, "--check", "--store", old.store, code=1).err
+    assert path.name in run("archive", "all", "--from", tmp_path, "--store", new.store, code=1).err
+    assert set(taps_of(new)) == {"east", "west"}
+
+
+def test_more_taps_come_back_than_one_commit_holds(start_cluster, tmp_path):
+    old, new, names = Site(start_cluster), Site(start_cluster), [f"t{number}" for number in range(10_100)]
+    old.send(FIRST, 1)
+    for at in range(0, len(names), 1000):
+        old.call(api.SetTap(names[at], True, tuple(names[at + 1 : at + 1000])))
+    old.archive(FIRST, tmp_path)
+    assert set(seed(new, tmp_path)) == set(names)

@@ -6,11 +6,15 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.archive import aging
+from hypersum.archive import aging, copying
 from hypersum.archive.choosing import choose
 from hypersum.archive.objects import ArchiveFailure, FolderObjects
 from hypersum.archive.reading import ENTRIES, Archive, Undecided
-from hypersum.errors import NotFound
+from hypersum.archive.runs import for_each_day
+from hypersum.archive.thinning import is_thinned
+from hypersum.errors import HypersumError, NotFound
+from hypersum.periods import start_s
+from tests.capture import forms
 from tests.client.commands import cells_of, run
 from tests.site.archives import Site, is_sound
 
@@ -85,6 +89,51 @@ def test_thinning_uncovers_no_earlier_life_even_if_it_is_killed(start_cluster, h
         age(other, home, "keep_hours_days")
     assert other.archive(DAY, home).thinned
     assert [one.life for one in Archive(home).newest(DAY)] == lives[-1:] and is_sound(home, DAY)
+
+
+def missing_once(site, home, setting, is_kept):
+    """Age the day while a kept entry's manifest is not found once, just when blobs are to be deleted."""
+    part, missed = Archive.part, []
+
+    def part_or_miss(archive, one):
+        is_deleting = any((home / "deleting").glob(f"{DAY}_*"))
+        kept = (archive.version(entry) for entry in archive.all_entries()[DAY] if is_deleting)
+        if not missed and any(one == own.snapshot.manifest and is_kept(own) for own in kept):
+            missed.append(one)
+            raise NotFound("a stray 404")
+        return part(archive, one)
+
+    with patch.object(Archive, "part", part_or_miss), suppress(HypersumError):
+        age(site, home, setting)
+    assert missed
+    site.archive(DAY, home)
+
+
+@pytest.mark.parametrize("fault", ["a 404", "a stale listing"])
+def test_thinning_deletes_nothing_that_the_new_entry_needs(site, home, first, fault):
+    names, before = FolderObjects.names, {path.name for path in (home / ENTRIES).iterdir()}
+
+    def stale(objects, folder):
+        is_deleting = folder == ENTRIES and any((home / "deleting").glob(f"{DAY}_*"))
+        return [name for name in names(objects, folder) if name in before or not is_deleting]
+
+    if fault == "a 404":
+        missing_once(site, home, "keep_hours_days", lambda version: is_thinned(version.snapshot))
+    else:
+        with patch.object(FolderObjects, "names", stale):
+            assert age(site, home, "keep_hours_days").thinned
+    assert is_thinned((archive := Archive(home)).version(archive.entry(DAY)).snapshot)
+    assert is_sound(home, DAY) and archive.manifest(DAY).files == 1
+
+
+def test_nor_does_a_removal_take_what_another_site_shares(start_cluster, site, home, first):
+    own = Archive(home).entry(DAY).life
+    (other := Site(start_cluster)).take_back(DAY, home)
+    other.archive(DAY, home)
+    with patch.object(aging, "_set_aside_hidden"):  # It would meet the fault first.
+        missing_once(site, home, "keep_archived_days", lambda version: version.life != own)
+    assert own not in {entry.life for entry in Archive(home).entries_of(DAY)}
+    assert cells_of(home, DAY) == first and is_sound(home, DAY)
 
 
 def test_a_second_archive_is_still_checked_for_a_day_that_the_home_has_removed(site, home, tmp_path):
@@ -167,3 +216,66 @@ def test_no_site_archives_a_day_while_another_deletes_its_blobs(start_cluster, s
     other.archive(DAY, home)
     assert is_sound(home, DAY) and "another site is deleting" in errors[0]
     assert cells_of(home, DAY) == first
+
+
+def test_an_entry_that_a_day_has_expired_into_outlasts_another_sites_mark(site, home):
+    """A second run lets the day expire, and the other site begins, before the first has confirmed."""
+    cells, put_entry, due = site.send(DAY, 1), Archive.put_entry, [site]
+
+    def put_and_stall(*arguments):
+        entry = put_entry(*arguments)
+        if due:
+            due.pop().expire(DAY, home)
+            Archive(home).objects.create(f"deleting/{DAY}_{'0' * 12}", b"")
+        return entry
+
+    with patch.object(Archive, "put_entry", put_and_stall):
+        assert "another site is deleting" in site.outcomes(DAY, home)[DAY].error
+    assert cells_of(site.store, DAY) == cells and is_sound(home, DAY)
+
+
+def test_no_day_expires_into_a_killed_runs_entry_while_another_site_deletes(start_cluster, site, home, first):
+    (other := Site(start_cluster)).take_back(DAY, home)
+    delete_blobs, outcomes, listed = aging._delete_blobs, [], Archive(home).objects.names(ENTRIES)
+
+    def copy_first(*arguments):
+        if not outcomes:  # Its run has passed the marks before this site left one, and dies with its entry.
+            with patch.object(copying, "require_unmarked"), patch.object(copying, "confirmed") as dying:
+                dying.side_effect = ArchiveFailure("killed")
+                with pytest.raises(ArchiveFailure):
+                    other.outcomes(DAY, home)
+            assert len(Archive(home).objects.names(ENTRIES)) > len(listed)
+            outcomes.append(other.outcomes(DAY, home, expire_here=True)[DAY])
+        delete_blobs(*arguments)
+
+    with patch.object(aging, "_delete_blobs", copy_first):
+        age(site, home, "keep_archived_days")
+    assert not outcomes[0].expired
+    assert other.archive(DAY, home).expired
+    assert cells_of(home, DAY) == first and is_sound(home, DAY)
+
+
+@pytest.mark.parametrize("kind", ["retracted", "unaddressed"])
+def test_a_day_without_links_fails_no_run(site, home, kind):
+    if kind == "retracted":
+        site.send(DAY, 1)
+        run("retract", DAY, "--tap", "tap1", "--store", site.store)
+    else:
+        arp = bytes(12) + b"\x08\x06" + bytes(46)
+        site.client.upload("east", "file", forms.pcap([(start_s(DAY) + second, arp) for second in range(9)]))
+    site.publish(DAY)
+    site.expire(DAY, home)
+    assert age(site, home, "keep_hours_days").thinned == (kind == "unaddressed")
+    assert is_sound(home, DAY)
+
+
+def test_a_fault_of_the_program_in_one_day_holds_up_no_other():
+    outcomes = for_each_day([DAY, "later"], lambda outcome, _: {"later": 0}[outcome.day])
+    assert ["KeyError" in one.error for one in outcomes] == [True, False]
+
+
+def test_a_day_that_another_site_has_archived_too_keeps_its_hours(start_cluster, site, home, first):
+    (other := Site(start_cluster)).send(DAY, 1)
+    other.archive(DAY, home)
+    assert not age(site, home, "keep_hours_days").thinned
+    assert cells_of(home, DAY) == cells_of(site.store, DAY) == first

@@ -7,7 +7,6 @@ the cluster's note unwritten, and the next finishes its work. See journal/readin
 import time
 from collections.abc import Collection
 from concurrent.futures import Executor
-from contextlib import suppress
 from operator import attrgetter
 
 from msgspec.structs import replace
@@ -18,6 +17,7 @@ from hypersum.archive.reading import BLOBS, ENTRIES, MENDED, VERDICTS, Archive, 
 from hypersum.archive.thinning import Thinner, can_thin, is_thinned
 from hypersum.errors import NotFound
 from hypersum.plan import pages, records
+from hypersum.plan.manifest import Part
 from hypersum.protocol import api
 
 
@@ -31,13 +31,16 @@ def thin(archive: Archive, day: api.HeldDay, entry: Entry, pool: Executor) -> bo
     if not can_thin((version := archive.version(entry)).snapshot):
         return False
     if not is_thinned(version.snapshot):
+        if len(archive.standing(entries)) > 1:  # Readers would get the thinned life in place of the other.
+            return False
         new = replace(version, snapshot=Thinner(archive, day.day).thinned(version.snapshot))
         archive.sync(day.day)
         # It is dated now, so that it also follows what a run has amended meanwhile.
         entry = archive.put_entry(new, entry.life, [entry], max(day.at_ms, time.time_ns() // 10**6))
     archive.read_back(entry, pool.map)
     archive.sync(day.day)
-    with deleting(archive, day.day, cluster_of(entry.life)) as entries:
+    with deleting(archive, day.day, cluster_of(entry.life)) as listed:
+        entries = sorted({*listed, entry})  # A listing may be stale.
         earlier = _forebears(archive, entry, entries)
         old = {one for one in earlier if not is_thinned(archive.version(one).snapshot)}
         _delete(archive, old, [one for one in entries if one not in old], pool)
@@ -76,11 +79,22 @@ def remove(archive: Archive, day: str, cluster: str, pool: Executor) -> None:
 def _delete(archive: Archive, entries: Collection[Entry], others: Collection[Entry], pool: Executor) -> None:
     """Delete the blobs that only these entries name. Each goes before the record that lists it."""
     _set_aside_hidden(archive, entries, others)
-    kept = {blob for one in others for blobs in _tiers(archive, one) for blob in blobs}
+    kept = _needed(archive, others, pool)
     own = [_tiers(archive, one) for one in entries]
     tiles, lists, roots = ({blob for tiers in own for blob in tiers[at]} - kept for at in range(3))
     for blobs in tiles - lists - roots, lists - roots, roots:
         _delete_blobs(archive, blobs, pool)
+
+
+def _needed(archive: Archive, entries: Collection[Entry], pool: Executor) -> set[str]:
+    """Return the blobs of entries that stay, or raise. A thinned one is a day's last, and must be whole."""
+    found = set[str]()
+    for entry in entries:
+        if is_thinned(archive.version(entry).snapshot):
+            found |= archive.blobs_of(entry, pool.map)
+        else:
+            found.update(*_tiers(archive, entry))
+    return found
 
 
 def _set_aside_hidden(archive: Archive, going: Collection[Entry], others: Collection[Entry]) -> None:
@@ -102,15 +116,24 @@ def _delete_names(archive: Archive, entries: Collection[Entry]) -> None:
 
 def _tiers(archive: Archive, entry: Entry) -> tuple[set[str], set[str], set[str]]:
     """Return the blobs of an entry's tiles, records and manifests, as far as they can still be listed."""
+
+    def read(part: Part) -> bytes | None:
+        """One failed reading doesn't show that a record is gone."""
+        try:
+            return archive.part(part)
+        except NotFound:
+            if part.ref.blob in archive.present(entry.day):
+                raise
+            return None
+
     tiles, lists, roots = set[str](), set[str](), set[str]()
     for root in roots_of(archive.version(entry).snapshot):
         roots.add(root.ref.blob)
-        with suppress(NotFound):
-            manifest = records.decode_manifest(archive.part(root), root.ref)
+        if data := read(root):
+            manifest = records.decode_manifest(data, root.ref)
             lists.update(part.ref.blob for part in manifest.parts())
-            for part in manifest.tile_lists():
-                with suppress(NotFound):
-                    tiles.update(ref.blob for one in pages.tiles_of(archive.part(part)) for ref in one.refs)
+            for page in filter(None, map(read, manifest.tile_lists())):
+                tiles.update(ref.blob for one in pages.tiles_of(page) for ref in one.refs)
     return tiles, lists, roots
 
 

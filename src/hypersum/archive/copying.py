@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from hypersum.archive import aging
 from hypersum.archive.choosing import set_aside_wrong
 from hypersum.archive.columns import fitting_columns
-from hypersum.archive.deleting import confirmed
+from hypersum.archive.deleting import confirmed, require_unmarked
 from hypersum.archive.entries import Entry, cluster_of, entry_of
 from hypersum.archive.expiring import Expiry, alike_by_name, entry_of_expired
 from hypersum.archive.objects import is_url
@@ -275,6 +275,8 @@ def _copy(
         if check := check or not archive.has_blobs(entry, pool.map):
             outcome.checked_bytes = archive.read_back(entry, pool.map)
 
+    assert day.version
+    require_unmarked(archive, day.day, day.version.life)
     day = with_latest_origin(cluster, archive, day, entries)
     day = replace(day, version=with_archived_caveats(archive, day, entries))
     assert day.version

@@ -8,6 +8,7 @@ from hypersum.archive.copying import copy_days
 from hypersum.archive.objects import place_of
 from hypersum.archive.reading import Archive, split_address
 from hypersum.archive.runs import NoSuchDay, Outcome, parse_range
+from hypersum.archive.taps import check_taps
 from hypersum.client.cluster import Cluster
 from hypersum.errors import HypersumError
 from hypersum.protocol import api
@@ -35,14 +36,17 @@ def copy_and_report(
     place, troubles = _line(place_of(split_address(address)[0])), list[str]()
     cluster.call(api.NoteRun(place, ended=False), busy_s=120)
     try:
+        archive = Archive(address)
         outcomes = copy_days(
-            cluster, days, Archive(address), check=check, expire_here=expire_here, age_rule_days=age_rule_days
+            cluster, days, archive, check=check, expire_here=expire_here, age_rule_days=age_rule_days
         )
         for one in outcomes:
             troubles += (
                 [trouble] if (trouble := f"{one.day}: {one.error}" if one.error else one.warning) else []
             )
             yield one
+        if check:
+            check_taps(archive)
     except HypersumError as error:
         with suppress(HypersumError):  # The run's own failure says more.
             report(None if isinstance(error, NoSuchDay) else str(error))

@@ -1,5 +1,6 @@
 """What a run that copies days has in common with one that takes them back."""
 
+import traceback
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import suppress
@@ -63,6 +64,8 @@ def for_each_day(days: Iterable[str], work: Callable[[Outcome, Executor], None])
             raise
         except HypersumError as error:
             outcome.error = str(error)
+        except Exception as error:  # A fault of this program, which would stop each run at the same day.
+            outcome.error = f"{error!r}, in {traceback.extract_tb(error.__traceback__)[-1].name}"
         return outcome
 
     blobs, pool = ThreadPoolExecutor(BLOBS_AT_ONCE), ThreadPoolExecutor(DAYS_AT_ONCE)

@@ -36,9 +36,15 @@ def _read(archive: Archive, digest: str, copies: list[str]) -> list[api.Tap]:
         if records.digest(data := archive.objects.read(f"{TAPS}/{name}")).hex() == digest:
             return msgspec.json.decode(data, type=list[api.Tap])
     raise Corrupt(
-        f"{archive.address}: {TAPS}/{name} fails its checksum, so no tap was listed: "
-        "remove it, run this again, and check `hypersum tap list`"
+        f"{archive.address}: {TAPS}/{name} fails its checksum, so a site that is seeded from here may miss "
+        "a word on a tap: remove it, and check `hypersum tap list`"
     )
+
+
+def check_taps(archive: Archive) -> None:
+    """Raise if any list of taps has no sound copy."""
+    for (_, digest), copies in sorted(_lists(archive).items()):
+        _read(archive, digest, copies)
 
 
 def copy_taps(cluster: Cluster, archive: Archive, cluster_id: str) -> None:
@@ -53,14 +59,21 @@ def copy_taps(cluster: Cluster, archive: Archive, cluster_id: str) -> None:
 
 
 def take_taps_back(cluster: Cluster, archive: Archive) -> list[api.Tap]:
-    """Give a cluster each word on a tap that is later than its own. Return the taps that it has changed."""
-    lists = _lists(archive)
-    taps = [tap for (_, digest), copies in sorted(lists.items()) for tap in _read(archive, digest, copies)]
+    """Give a cluster each word on a tap that is later than its own. Return the taps that it has changed.
+
+    A damaged list holds up no other, and is for `check_taps` to name.
+    """
+    lists, taps = _lists(archive), list[api.Tap]()
+    for (_, digest), copies in sorted(lists.items()):
+        with suppress(Corrupt):
+            taps += _read(archive, digest, copies)
     taps = taps or _of_last_day(archive, {cluster_id for cluster_id, _ in lists})
     latest = dict[str, api.Tap]()
     for tap in sorted(taps, key=lambda tap: tap.set_s):
         latest[tap.name] = tap.over(latest.get(tap.name, tap))
-    return cluster.call(api.TakeTaps(tuple(latest.values())), busy_s=120) if latest else []
+    words = tuple(latest.values())
+    pages = (words[at : at + api.TAPS_A_CALL] for at in range(0, len(words), api.TAPS_A_CALL))
+    return [tap for page in pages for tap in cluster.call(api.TakeTaps(page), busy_s=120)]
 
 
 def _of_last_day(archive: Archive, clusters_with_lists: set[str]) -> list[api.Tap]:

@@ -36,7 +36,7 @@ def is_thinned(snapshot: Snapshot) -> bool:
 
 def can_thin(snapshot: Snapshot) -> bool:
     """Only a table tells readers that the hours are gone. An earlier release's bytes have none."""
-    table = snapshot.table
+    table = snapshot.table if snapshot.packets else None  # A day without packets has no hours to lose.
     return bool(table and table.root and snapshot.is_whole and not (table.after or snapshot.measured))
 
 

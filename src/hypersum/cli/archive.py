@@ -72,7 +72,7 @@ def archive(
 def _take_back(days: str, store: Store, source: str, *, as_json: bool) -> None:
     from hypersum.archive.reading import Archive
     from hypersum.archive.taking_back import take_days_back
-    from hypersum.archive.taps import take_taps_back
+    from hypersum.archive.taps import check_taps, take_taps_back
 
     cluster, origin = connect(store), Archive(source)
     outcomes = take_days_back(cluster, days, origin)
@@ -81,6 +81,7 @@ def _take_back(days: str, store: Store, source: str, *, as_json: bool) -> None:
         for verb, is_listed in ("Listed", True), ("Retired", False):
             if names := [tap.name for tap in taps if tap.listed == is_listed]:
                 note(f"{verb} {', '.join(names)}, as the archive has it: see `hypersum tap list`")
+        check_taps(origin)
     finally:  # A damaged list of taps holds up no day.
         _tell(outcomes, copies=False, as_json=as_json)
 

@@ -8,7 +8,6 @@ import asyncio
 import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from functools import lru_cache, partial
 from typing import TypeVar
 
@@ -100,9 +99,13 @@ class Archived:
     async def _use(self, work: Callable[[Archive], T], patience_s: float) -> T:
         """After a failure it begins afresh once, since the home may have moved or been mended."""
         if home := self._home:
-            with suppress(NotFound, Corrupt):
+            try:
                 return await self._wait(lambda: work(self._opened(home)), patience_s)
-            self._open = None
+            except (NotFound, Corrupt):
+                self._open = None
+            except Unavailable:  # The same place gets no second wait.
+                if await self._follower.ask(api.GetHome(), FIND_S) == home:
+                    raise
         self._home = new = await self._follower.ask(api.GetHome(), FIND_S)
         if not new:
             raise NotFound("the cluster has no home archive")

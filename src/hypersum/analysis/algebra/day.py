@@ -351,7 +351,9 @@ class Store(Public):
                 cluster, _name(days), archive := reading.Archive(str(source))
             )
             taps.take_taps_back(cluster, archive)
-            return copying.all_sound(outcomes)
+            done = copying.all_sound(outcomes)
+            taps.check_taps(archive)
+            return done
 
     def day(
         self,

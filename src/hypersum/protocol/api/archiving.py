@@ -245,10 +245,13 @@ class TakeBack(MatrixChange[None], frozen=True):
     source: Annotated[bytes, Meta(max_length=32)] = b""  # The digest of the manifest that it is a copy of.
 
 
+TAPS_A_CALL = 1000  # Each is a key in one commit.
+
+
 class TakeTaps(Change[list[Tap]], frozen=True):
     """Take each of an archive's words on taps that is later than the cluster's. Return those taken."""
 
-    taps: Annotated[tuple[Tap, ...], Meta(max_length=10_000)]
+    taps: Annotated[tuple[Tap, ...], Meta(max_length=TAPS_A_CALL)]
 
     @property
     def subject(self) -> tuple[str, ...]:
