@@ -75,11 +75,12 @@ def admit(segment: Segment, ledger: Ledger, listed_taps: Collection[str]) -> Cou
         if not (asked := decision.verdict.suspicion):
             ledger.append(decision.receipts[DAY])
             return cost
-        copy, known = asked.copy, offer.findings
-        cost["readings"] += bool(asked.merges) + len((copy.unread or copy.holders) if copy else ())
-        compared = known.compared.union(one.segment.upload for one in asked.others)
-        unmerged = known.unmerged.union(one.name for one in asked.merges)
-        offer = replace(offer, findings=replace(known, compared=compared, unmerged=unmerged))
+        scouting, known = asked.scouting, offer.findings
+        absent = (
+            {(scouting.scout.number, one.segment.upload) for one in scouting.unread} if scouting else set()
+        )
+        cost["readings"] += bool(asked.suspects) + len(absent) + len(asked.copy.holders if asked.copy else ())
+        offer = replace(offer, findings=replace(known, progress=asked.progress, absent=known.absent | absent))
 
 
 def measure(name: str, live: Sequence[Segment], files: Sequence[Segment], listed: Sequence[Segment]) -> None:

@@ -5,6 +5,7 @@ import io
 import subprocess
 from collections import Counter
 from functools import cache, partial
+from unittest.mock import patch
 
 from msgspec.structs import replace
 
@@ -15,6 +16,7 @@ from hypersum.capture.pieces import count_piece, identities
 from hypersum.capture.searching import search
 from hypersum.errors import NotFound
 from hypersum.periods import day_of
+from hypersum.plan import compaction as planning
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Parent, Segment
 from hypersum.plan.stored import Piece, Stored, pack
@@ -60,17 +62,18 @@ class Days(World):
         census = count_piece(stream, carry, last=True, on_leaf=id, skip=skip, holes=holes, sample_stride=1000)
         return Piece(0, 0, census, (), skip=skip, holes=holes)
 
-    async def send(self, data, parent=None, rule=COUNTING_RULE, tap="a", separate=False, name=""):
-        """Under the trusting rule, it is taken as release 0.5.0 took it. Returns the next append's parent."""
+    def segment_of(self, data, parent=None, rule=COUNTING_RULE, tap="a", name=""):
         self.files[upload := f"{len(self.files) + 1}-0"] = data
         self.has_old |= rule == TRUSTING_RULE
-        piece = self._piece(io.BytesIO(data), carry := first_carry(parent, rule))
+        piece = self._piece(io.BytesIO(data), first_carry(parent, rule))
         piece = replace(piece, census=replace(piece.census, rule=rule))
         if rule == TRUSTING_RULE:
             piece = replace(piece, census=replace(piece.census, sample=None))
-        segment = Segment(
-            upload, tap, name or upload, self.received_s, pack([piece]), Stored(()), parent=parent
-        )
+        return Segment(upload, tap, name or upload, self.received_s, pack([piece]), Stored(()), parent=parent)
+
+    async def send(self, data, parent=None, rule=COUNTING_RULE, tap="a", separate=False, name=""):
+        """Under the trusting rule, it is taken as release 0.5.0 took it. Returns the next append's parent."""
+        segment, carry = self.segment_of(data, parent, rule, tap, name), first_carry(parent, rule)
         offer = partial(self.index.offer, listed_taps=self.listed_taps, writers=self.writers)
         self.ack = await admit(segment, Pieces(self), offer, separate=separate)
         self.total += self.ack.new_packets
@@ -78,6 +81,24 @@ class Days(World):
         days = dict(parent.days if parent else ()) | dict.fromkeys(segment.days, segment.identity)
         end = segment.end, segment.identity, int(last.details["second"][-1])
         return Parent(segment.head, segment.start, *end, (*days.items(),), runs=self.ack.runs)
+
+    async def compact(self, day, packets_of):
+        """Join each run of appends as a round would. `packets_of` gives a capture of a segment's range."""
+        ledger = await self.index.ledger(day)
+        for head in sorted(ledger.chains):
+            for run, _ in [*planning.runs(ledger, head, self.index.day(day), ())]:
+                if len(run) < 2:
+                    continue
+                members = [ledger.receipts[at] for at in run]
+                first, last = members[0].segment, members[-1].segment
+                self.files[upload := f"{len(self.files) + 1}-0"] = data = packets_of(first, last)
+                packed = pack([self._piece(io.BytesIO(data), first_carry(first.parent))])
+                whole = Segment(upload, last.tap, last.name, 1.0, packed, Stored(()), parent=first.parent)
+                with patch.object(planning, "_may_replace", lambda *_: True):  # No round has run.
+                    if one := planning.compaction(ledger, self.index.day(day), run, whole):
+                        ledger.compact(one.indexes, one.receipt)
+                        self.index.edits[day] += 1
+            ledger.chains.discard(head)
 
     async def forget(self, day):
         self.total -= sum(receipt.packets for receipt in (await self.index.ledger(day)).receipts)

@@ -46,6 +46,11 @@ def test_a_short_file_is_not_compared_with_all_that_begin_with_its_filler(monkey
     with_days(scenario)
 
 
+def test_bursts_of_one_size_are_no_strays_though_their_other_days_have_ten_times_as_many():
+    bursts = [packet for hour in range(-23, 48, 3) for packet in at(hour, 20, 200)]
+    assert gaps_of([bursts]) == []
+
+
 def test_an_append_may_follow_a_filler():
     async def scenario(days):
         parent = await days.send(wire.pcap([*minute(0), FILLER]))

@@ -13,6 +13,7 @@ from hypersum.capture.sample import DAY_US, US, Query
 from hypersum.native import _loops
 
 MOST_PRINTS = 2**23  # That are compared at once.
+_USUAL_LINKS = {12: 101, 14: 101, 50: 9, 149: 258}  # As in a capture's identity. Converters change these.
 Prints = npt.NDArray[np.uint64]
 _Numbers = npt.NDArray[np.int64]
 
@@ -52,6 +53,8 @@ def _prints(data: Chunk, details: npt.NDArray[np.void], times_us: _Numbers) -> P
     _loops.gather(len(details), data, copies, padded)
     words = np.frombuffer(padded, np.uint64)
     words[starts], words[starts + 1] = times_us, details["link"]
+    for link, usual in _USUAL_LINKS.items():
+        words[starts[details["link"] == link] + 1] = usual
     words[starts + 2] = details["wire"] << 32 | details["captured"]
     places = (np.arange(1, len(words) + 1) - np.repeat(starts, sizes)).view(np.uint64)
     words += places * np.uint64(0x9E3779B97F4A7C15)

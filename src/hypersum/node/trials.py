@@ -118,9 +118,7 @@ class Trial:
             nonlocal latest
             verdict: Verdict = await self._ask(Foresee(latest := offer))
             compared.update(one.key for one in verdict.relatives)
-            compared.update(
-                one.segment.key for one in (verdict.suspicion.others if verdict.suspicion else ())
-            )
+            compared.update(verdict.suspicion.keys if verdict.suspicion else ())
             return verdict
 
         try:

@@ -85,13 +85,13 @@ def _is_as_sent(segment: Segment) -> bool:
 
 
 def _with_new_marks(appends: Mapping[int, Segment], ledger: Ledger) -> Iterator[int]:
-    """Yield those whose lowest mark no other capture of that second has, as in `Guard._has_new_mark`.
+    """Yield those whose lowest mark no other capture of that second has, as in `Guard._scout`.
 
     A sample has every record below its last mark. So a low rank that is only once among all of theirs is new.
     """
     lowest = {at: Mark._make(MARK.unpack_from(marks)) for at, one in appends.items() if (marks := one.marks)}
     taps, seconds = {one.tap for one in appends.values()}, {mark.time_us // US for mark in lowest.values()}
-    near = {id(one): one.segment for second in seconds for one in ledger.in_second(second, taps)}
+    near = {at: ledger.receipts[at].segment for second in seconds for at in ledger.in_second(second, taps)}
     samples, known, below = list[Sample](), list[bytes](), 2**32
     for other in *near.values(), *appends.values():
         if not (sample := other.packed.census.sample) or sample.marks is None:

@@ -348,9 +348,14 @@ class Receipt(Struct, frozen=True, gc=False):
 
     @property
     def strays(self) -> frozenset[int]:
-        """The epoch hours in which its file has only stray times, and `ELSEWHERE` if its other days have."""
+        """The epoch hours in which its file has only stray times, and `ELSEWHERE` if its other days have.
+
+        That is only for a receipt from before release 0.8.0, whose one day's hours must stand for its file.
+        """
         own = self.segment
         elsewhere, days = own.elsewhere, self.other_days
+        if elsewhere and own.separate is not None:  # It has the verdict on its whole upload.
+            return frozenset(own.strays.hours)
         if elsewhere and not days and (sample := own.census.sample):  # A restore offers each day by itself.
             ends = {day_of(at // US // 3600) for at in (sample.first_us, sample.last_us) if at != NEVER_US}
             days = tuple(ends - {*own.days})

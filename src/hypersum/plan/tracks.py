@@ -5,7 +5,7 @@ real and whether the file passes a midnight. So a file is judged as a whole, how
 that changes its file's reach in an earlier day gives that day a receipt which adds nothing: see `notices`.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -98,6 +98,16 @@ def reach_of(receipt: Receipt, day: int) -> Reach:
             after and own[-1].last_s <= added[-1].last_s,
         )
     return Reach(tuple(hour.epoch_hour for hour in own), before, after)
+
+
+def reach_of_file(longest_first: Sequence[Receipt], day: int) -> Reach:
+    """Return what a file's receipts in one day know of its time there, as its track would."""
+    reach = Reach()
+    for receipt in longest_first:
+        reach, parent = reach.joined(reach_of(receipt, day)), receipt.segment.parent
+        if not parent or parent.runs:
+            break
+    return reach
 
 
 def _doubted_days(receipt: Receipt, day: int) -> set[int]:

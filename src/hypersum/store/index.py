@@ -23,6 +23,7 @@ from hypersum.plan.compaction import Compaction, renewed
 from hypersum.plan.day import Day, Share, Snapshot
 from hypersum.plan.deleted_files import digests_with, lost_with
 from hypersum.plan.drops import receipts_of_statements
+from hypersum.plan.files import days_in_doubt
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part, ReceiptList
 from hypersum.plan.offers import stray_days
@@ -249,11 +250,12 @@ class DayIndex:
         parts = {name: own async for name, own in paced(offer.segment.by_day(), stride=DAYS_A_TURN)}
         names, judging = list(parts), judging or Stints()
 
+        in_doubt = () if offer.separate or offer.restored else days_in_doubt(offer.segment)
+
         def wanted() -> dict[str, None]:
             neighbours = (other for name in names for other in self.day(name).neighbours)
-            known = (
-                name for name in (*offer.chain_days, *neighbours) if name in self.days
-            )  # A tap may name any.
+            others = *offer.chain_days, *neighbours, *in_doubt
+            known = (name for name in others if name in self.days)  # A tap may name any.
             return dict.fromkeys((*names, *known))
 
         def still_holds() -> bool:
@@ -321,7 +323,7 @@ class DayIndex:
             if kept := self._kept.get(name):
                 kept.on_relocated(index, old)
             self.edits[name] += 1
-        for name in sorted(days.keys() - receipts.keys()) if decision.verdict.ack else ():
+        for name in sorted(days) if decision.verdict.ack else ():
             puts |= self.equals.note(name, around[name][1], offer.segment)
         self._stage(list(map(self.day, decision.receipts)), puts)
         return (

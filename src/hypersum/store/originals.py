@@ -18,11 +18,15 @@ from hypersum.capture.pieces import beginning, count_piece, identities
 from hypersum.capture.sample import Query
 from hypersum.capture.searching import search
 from hypersum.errors import InvariantError, NotFound, Refused
-from hypersum.paths import is_file
+from hypersum.paths import ABSENT, is_file
 from hypersum.plan.receipt import Recount, Segment
 from hypersum.plan.stored import Piece
 
 NO_SAMPLES = 1 << 40
+
+
+class Unreadable(NotFound):
+    """A file may well be there, but can't be read just now."""
 
 
 class _Start(io.RawIOBase):
@@ -96,7 +100,8 @@ def _reading(segment: Segment) -> Iterator[BinaryIO]:
     except Refused:
         raise _changed(segment) from None
     except OSError as error:
-        raise NotFound(f"{segment.origin} can't be read: {error.strerror}") from error
+        kind = NotFound if isinstance(error, ABSENT) else Unreadable
+        raise kind(f"{segment.origin} can't be read: {error.strerror}") from error
 
 
 def _open_old(path: Path, segment: Segment) -> BinaryIO:

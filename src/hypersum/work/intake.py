@@ -13,7 +13,7 @@ from hypersum.plan.stored import CAPTURES
 from hypersum.plan.suspicion import Findings
 from hypersum.work.comparing import compare, identity_after
 from hypersum.work.pieces import Pieces, Recount
-from hypersum.work.proving import examine
+from hypersum.work.proving import Inquiry
 from hypersum.work.site import all_of
 
 
@@ -42,7 +42,7 @@ async def admit(
     unreadable: object = None
     segment = segment if restored else replace(segment, separate=separate)
     lost = Unavailable("the upload has lost some of its pieces: send it again")
-    identities = dict[int, bytes]()
+    identities, inquiry = dict[int, bytes](), Inquiry(pieces, insists=insists)
     while True:
         verdict = await offer(Offer(segment, whole, old_head, restored, separate, findings, (), identities))
         if verdict.ack:
@@ -65,7 +65,7 @@ async def admit(
             unreadable = verdict.relatives
             continue
         if verdict.suspicion:
-            findings = await examine(pieces, segment, verdict.suspicion, findings, insists=insists)
+            findings = await inquiry.answer(segment, verdict.suspicion)
         jobs = [
             Recount(replace(segment, holes=holes), index, skip, kinds)
             for index, skip, holes in verdict.recounts

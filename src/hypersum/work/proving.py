@@ -5,8 +5,10 @@ compares the print of every record, one slice of time after another, so its memo
 """
 
 import asyncio
-from collections import Counter
-from collections.abc import Iterator, Sequence
+from bisect import bisect_left
+from collections import Counter, defaultdict, deque
+from collections.abc import AsyncIterator, Iterable, Sequence
+from itertools import chain
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,48 +17,130 @@ from hypersum.capture import holes
 from hypersum.capture.census import HourCount
 from hypersum.capture.holes import Holes
 from hypersum.capture.prints import MOST_PRINTS, Prints
-from hypersum.capture.sample import US, Mark, Query, Ranges, packed_marks, read_marks
+from hypersum.capture.sample import MARK, US, Query, Ranges, Sample, packed_marks, read_marks
+from hypersum.capture.window import MARK_FIELDS
 from hypersum.errors import CopiedAppend, Copy, NotFound, Refused
 from hypersum.plan.offers import REPLACE, SEPARATE
 from hypersum.plan.receipt import Segment
 from hypersum.plan.strays import number_of
-from hypersum.plan.suspicion import CopyTest, Findings, MergeTest, Portion, Suspicion
+from hypersum.plan.suspicion import (
+    CopyTest,
+    Findings,
+    Holder,
+    MergeTest,
+    Place,
+    Portion,
+    ScoutTest,
+    Suspect,
+    Suspicion,
+)
+from hypersum.store.originals import Unreadable
+from hypersum.store.pacing import paced
 from hypersum.work.pieces import Pieces
 from hypersum.work.site import all_of
 
-AT_ONCE = 16  # Pieces that are read for prints side by side.
+AT_ONCE, MARKS_AT_ONCE = 16, 256  # Pieces that are read side by side, for prints and for marks.
+_Job = tuple[Portion, int, Query]  # With the index of a piece.
 
 
-async def examine(
-    pieces: Pieces, segment: Segment, suspicion: Suspicion, known: Findings, *, insists: bool = False
-) -> Findings:
-    """Return all that is known after the readings. Raises Refused if the upload is a copy or a merge.
+class Inquiry:
+    """The pages of one upload's `Suspicion`. Nearly all reading waits for the last, so that it is done once.
 
     A caller that can try again later `insists` on reading each capture, and is refused if one has gone.
     """
-    reader, copy = _Reader(pieces, segment), suspicion.copy
-    try:
-        if copy and copy.scout and not await reader.is_scout_counted(copy.scout, copy):
-            known = replace(known, absent=known.absent | {(copy.scout.number, one) for one in copy.unread})
-        elif copy:
-            sharing = await reader.holders_of_all([Portion(segment, copy.ranges)], copy.hours, copy.holders)
-            if source := next((one for one in sharing if one.upload in copy.crossing), None):
-                raise _copy_refusal(segment, source, copy.lost_days, is_excused=suspicion.is_excused)
-            known = replace(known, compared=frozenset(one.segment.upload for one in copy.holders))
-        for test in await reader.with_marks_in_upload(suspicion.merges):
-            searched = [reader.own_from(test.first)]
-            if not test.is_kept or await reader.holders_of_all(test.portions, test.hours, searched):
-                raise _merge_refusal(test.portions[0].segment)
-    except _Gone as gone:
-        if insists:
-            raise Refused(f"it can't be compared yet, since {gone.__cause__}") from gone.__cause__
-        return replace(known, gone=known.gone | reader.gone)
-    return replace(known, unmerged=known.unmerged | {one.name for one in suspicion.merges})
+
+    def __init__(self, pieces: Pieces, *, insists: bool = False) -> None:
+        self._pieces, self._insists, self._known = pieces, insists, Findings()
+        self._begin()
+
+    def _begin(self) -> None:
+        self._copy: CopyTest | None = None  # It has yet to be answered.
+        self._holders, self._suspects = list[Holder](), list[Suspect]()
+        self._marked = set[Suspect]()  # The upload has their marks.
+        self._wanted, self._unmerged = deque[Place](), set[str]()
+
+    async def answer(self, segment: Segment, page: Suspicion) -> Findings:
+        """Return what is to be offered with it next. Raises Refused if the upload is a copy or a merge."""
+        if page.is_first:
+            self._begin()
+        asked, lost_days = self._known.wanted, self._known.progress.lost_days
+        self._known = replace(self._known, progress=page.progress)
+        self._suspects += page.suspects
+        if page.progress.gathered is None or page.progress.lost_days != lost_days:
+            self._copy, self._holders = None, []
+        if page.copy:
+            self._copy = page.copy
+            self._holders += page.copy.holders
+        reader, is_open = _Reader(self._pieces, segment), True
+        try:
+            if page.scouting and await self._is_scout_counted(reader, page.scouting):
+                self._gather_afresh()
+            elif page.is_last:
+                await self._require_no_copy(reader, page)
+                if asked and not page.is_first:
+                    await self._require_no_merge(reader, page.merges)
+                    self._wanted.popleft()
+                await self._seek_suspects(reader)
+                is_open = bool(self._wanted)
+        except _Gone as gone:
+            if self._insists:
+                raise Refused(f"it can't be compared yet, since {gone.__cause__}") from gone.__cause__
+            self._known = replace(self._known, gone=self._known.gone | reader.gone)
+            if self._copy:
+                self._gather_afresh()
+        self._known = replace(self._known, is_open=is_open, wanted=self._wanted[0] if self._wanted else None)
+        return self._known
+
+    def _gather_afresh(self) -> None:
+        self._copy, self._holders = None, []
+        self._known = replace(self._known, progress=replace(self._known.progress, gathered={}))
+
+    async def _is_scout_counted(self, reader: "_Reader", test: ScoutTest) -> bool:
+        if await reader.marks(test.unread, packed_marks([test.scout])):
+            return True
+        absent = {(test.scout.number, one.segment.upload) for one in test.unread}
+        self._known = replace(self._known, absent=self._known.absent | absent)
+        return False
+
+    async def _require_no_copy(self, reader: "_Reader", page: Suspicion) -> None:
+        if not (test := self._copy):
+            return
+        held, crossing, portions = Counter[int](), set[str](), dict[str, Portion]()
+        replaced = dict[object, int]()  # By day and head: later holders stand for the receipts from it on.
+        async for holder in paced(reversed(self._holders)):
+            segment, ranges = holder.portion.segment, holder.portion.ranges
+            if holder.number >= replaced.get(family := (*ranges, segment.head), holes.NO_END):
+                continue
+            replaced[family] = holder.compacts_from or holder.number
+            held.update({hour.epoch_hour: hour.packets for hour in segment.census.hours})
+            crossing.update([segment.upload] * holder.crosses)
+            portions.setdefault(segment.upload, Portion(segment, {})).ranges.update(ranges)
+        if crossing and all(hour.packets <= held[hour.epoch_hour] for hour in test.hours):
+            own = Portion(reader.own, test.ranges)
+            sharing = await reader.holders_of_all([own], test.hours, [*reversed(portions.values())])
+            if source := next((one for one in sharing if one.upload in crossing), None):
+                raise _copy_refusal(reader.own, source, page.progress.lost_days, is_excused=page.is_excused)
+        self._copy = None
+
+    async def _seek_suspects(self, reader: "_Reader") -> None:
+        marked = await reader.with_marks_in_upload(self._suspects)
+        self._marked.update(marked)
+        self._wanted += dict.fromkeys(one.place for one in marked)
+        self._suspects = []
+
+    async def _require_no_merge(self, reader: "_Reader", tests: Iterable[MergeTest]) -> None:
+        """One merge is proof enough, so the files are sent for one at a time."""
+        for test in (one for one in tests if one.name not in self._unmerged):
+            if test.suspect in self._marked or await reader.with_marks_in_upload([test.suspect]):
+                searched = [reader.own_from(test.suspect.first)]
+                if not test.portions or await reader.holders_of_all(test.portions, test.hours, searched):
+                    raise _merge_refusal(test.source)
+                self._unmerged.add(test.name)
 
 
-def _merge_refusal(part: Segment) -> Refused:
+def _merge_refusal(source: str) -> Refused:
     return Refused(
-        f"it has every packet of {part.origin} (receipt {part.id}), which has been counted: leave it out if "
+        f"it has every packet of {source}, which has been counted: leave it out if "
         "it was merged from counted files, or cut that file's time out of it with `editcap -A` and `-B`. "
         f"{REPLACE}. {SEPARATE}"
     )
@@ -84,24 +168,26 @@ class _Reader:
     """Asks the pieces of an upload and of counted captures."""
 
     def __init__(self, pieces: Pieces, upload: Segment) -> None:
-        self._pieces, self._own, self.gone = pieces, upload, set[str]()
+        self._pieces, self.own, self.gone = pieces, upload, set[str]()
 
     def own_from(self, first: int) -> Portion:
         """Return the upload's records from one on."""
-        ranges: Ranges = {number_of(day): ((first, self._own.end),) for day in self._own.days}
-        return Portion(self._own, ranges)
+        ranges: Ranges = {number_of(day): ((first, self.own.end),) for day in self.own.days}
+        return Portion(self.own, ranges)
 
-    async def _ask(self, jobs: Sequence[tuple[Portion, int]], query: Query) -> list[bytes]:
+    async def _ask(self, jobs: Sequence[_Job]) -> list[bytes]:
         errors = list[Exception]()
 
-        async def ask(portion: Portion, index: int) -> bytes:
+        async def ask(portion: Portion, index: int, query: Query) -> bytes:
             try:
                 return await self._pieces.search(
                     portion.segment, index, replace(query, ranges=portion.ranges)
                 )
             except (NotFound, Refused) as error:  # This release may refuse a file that format 1 took.
-                if portion.segment is self._own:
+                if portion.segment is self.own:
                     raise
+                if isinstance(error, Unreadable):
+                    raise Refused(f"it can't be compared yet, since {error}. {SEPARATE}") from error
                 self.gone.add(portion.segment.upload)
                 errors.append(error)
                 return b""
@@ -111,22 +197,42 @@ class _Reader:
             raise _Gone from errors[0]
         return found
 
-    async def _marks(self, portions: Sequence[Portion], probes: Sequence[Mark]) -> Counter[object]:
-        """Count the records like these."""
-        times = holes.joined((mark.time_us, mark.time_us + 1) for mark in probes)
-        found = await self._ask([*_pieces_in(portions, times)], Query(times, probes=packed_marks(probes)))
-        return Counter(mark.record for data in found for mark in read_marks(data))
+    async def marks(self, portions: Sequence[Portion], probes: bytes) -> Counter[object]:
+        """Count the records like some marks. Each piece is asked only for those of its time."""
+        ordered = np.frombuffer(probes, MARK_FIELDS)
+        ordered = ordered[np.argsort(ordered["time_us"])]
+        times_us, packed, found = (
+            ordered["time_us"].tolist(),
+            memoryview(ordered.tobytes()),
+            Counter[object](),
+        )
+        jobs = list[_Job]()
 
-    async def is_scout_counted(self, scout: Mark, test: CopyTest) -> bool:
-        return bool(await self._marks([p for p in test.holders if p.segment.upload in test.unread], [scout]))
+        async def ask() -> None:
+            async for mark in paced(chain(*map(read_marks, await self._ask(jobs)))):
+                found[mark.record] += 1
+            jobs.clear()
 
-    async def with_marks_in_upload(self, tests: Sequence[MergeTest]) -> list[MergeTest]:
-        """Return those whose marks it all has. The tests that search the same records share a reading."""
-        found = dict[int, Counter[object]]()
-        for first in sorted({one.first for one in tests}):
-            marks = [mark for one in tests if one.first == first for mark in read_marks(one.marks)]
-            found[first] = await self._marks([self.own_from(first)], marks)
-        return [one for one in tests if Counter(m.record for m in read_marks(one.marks)) <= found[one.first]]
+        async for portion, index, (first_us, end_us) in _pieces_of(portions):
+            if (lo := bisect_left(times_us, first_us)) < (hi := bisect_left(times_us, end_us)):
+                own = bytes(packed[lo * MARK.size : hi * MARK.size])
+                jobs.append((portion, index, Query(((times_us[lo], times_us[hi - 1] + 1),), probes=own)))
+                if len(jobs) == MARKS_AT_ONCE:
+                    await ask()
+        await ask()
+        return found
+
+    async def with_marks_in_upload(self, suspects: Sequence[Suspect]) -> list[Suspect]:
+        """Return those whose marks it all has. The ones that search the same records share a reading."""
+        by_first, marked = defaultdict[int, list[Suspect]](list), list[Suspect]()
+        async for one in paced(suspects):
+            by_first[one.first].append(one)
+        for first, own in sorted(by_first.items()):
+            found = await self.marks([self.own_from(first)], b"".join(one.marks for one in own))
+            async for one in paced(own):
+                sought = Counter(mark.record for mark in read_marks(one.marks))
+                marked += [one] * all(found[record] >= count for record, count in sought.items())
+        return marked
 
     async def holders_of_all(
         self, inner: Sequence[Portion], hours: Sequence[HourCount], outer: Sequence[Portion]
@@ -137,51 +243,74 @@ class _Reader:
         whatever reason, can only let the upload count.
         """
         unpaired, sharing = sum(hour.packets for hour in hours), set[int]()
-        waiting = [(holes.joined((h.first_s * US, (h.last_s + 1) * US) for h in hours), unpaired)]
+        every = holes.joined((h.first_s * US, (h.last_s + 1) * US) for h in hours)
+        waiting = [(every, unpaired, inner, outer)]
         while waiting:
-            times, likely = waiting.pop()
+            times, likely, *both = waiting.pop()
+            ours, theirs = [[one async for one in paced(some) if _is_timely(one, times)] for some in both]
             halves = _halves(times)
             is_large = halves and 2 * likely > MOST_PRINTS
-            if is_large or (found := await self._prints([*inner, *outer], times)) is None:
-                waiting += ((half, likely // 2) for half in reversed(halves))
+            if is_large or (found := await self._prints([*ours, *theirs], times)) is None:
+                waiting += ((half, likely // 2, ours, theirs) for half in reversed(halves))
                 continue
-            ours, theirs = np.concatenate(found[: len(inner)]), found[len(inner) :]
-            if not (holders := await asyncio.to_thread(_holders, ours, theirs)) and len(ours):
-                return []
-            unpaired, sharing = unpaired - len(ours), sharing | holders
-        return [] if unpaired else [outer[at].segment for at in sorted(sharing)]
+            if count := sum(map(len, own := found[: len(ours)])):
+                if not (
+                    holders := await asyncio.to_thread(_holders, np.concatenate(own), found[len(ours) :])
+                ):
+                    return []
+                unpaired -= count
+                sharing.update(id(theirs[at]) for at in holders)
+        return [] if unpaired else [one.segment for one in outer if id(one) in sharing]
 
     async def _prints(self, portions: Sequence[Portion], times: Holes) -> list[Prints] | None:
         """Return those that each has in some times, or None if they are too many to hold."""
-        found = {id(portion): list[bytes]() for portion in portions}
-        jobs, room = [*_pieces_in(portions, times)], MOST_PRINTS
+        found, room = defaultdict[int, list[bytes]](list), MOST_PRINTS
+        jobs = [
+            (portion, index, Query(times))
+            async for portion, index, span in _pieces_of(portions)
+            if _meets(times, *span)
+        ]
         for some in (jobs[at : at + AT_ONCE] for at in range(0, len(jobs), AT_ONCE)):
-            for (portion, _), data in zip(some, await self._ask(some, Query(times)), strict=True):
+            for (portion, _, _), data in zip(some, await self._ask(some), strict=True):
                 found[id(portion)].append(data)
                 room -= len(data) // 8
             if room < 0:
                 return None
-        return [np.frombuffer(b"".join(found[id(portion)]), np.uint64) for portion in portions]
+        return [np.frombuffer(b"".join(found[id(one)]), np.uint64) async for one in paced(portions)]
 
 
-def _pieces_in(portions: Sequence[Portion], times: Holes) -> Iterator[tuple[Portion, int]]:
-    """Yield the index of each piece that may have a record in some times."""
-    for portion in portions if times else ():
-        first = min((own[0][0] for own in portion.ranges.values() if own), default=portion.segment.end)
-        for index, census in enumerate(piece.census for piece in portion.segment.pieces):
-            # A record without a time takes the second of another.
-            sample = (
-                census.sample if census.sample and census.sample.first_us <= census.sample.last_us else None
-            )
-            is_timely = not sample or holes.within(times, sample.first_us // US * US, sample.last_us + 1)
-            if is_timely and census.end > max(first, census.first):
-                yield portion, index
+def _span_of(sample: Sample | None) -> tuple[int, int]:
+    """Return the times that its records may have. One without a time takes the second of another."""
+    if sample and sample.first_us <= sample.last_us:
+        return sample.first_us // US * US, sample.last_us + 1
+    return 0, holes.NO_END
+
+
+def _meets(times: Holes, first_us: int, end_us: int) -> bool:
+    is_in, until_us = holes.stretch_at(times, first_us)
+    return is_in or until_us < end_us
+
+
+def _is_timely(portion: Portion, times: Holes) -> bool:
+    return _meets(times, *_span_of(portion.segment.census.sample))
+
+
+async def _pieces_of(portions: Sequence[Portion]) -> AsyncIterator[tuple[Portion, int, tuple[int, int]]]:
+    """Yield the index of each piece that may have some of their records, and its times."""
+    firsts = (
+        (one, min((own[0][0] for own in one.ranges.values() if own), default=one.segment.end))
+        for one in portions
+    )
+    pieces = ((one, first, *piece) for one, first in firsts for piece in enumerate(one.segment.pieces))
+    async for portion, first, index, piece in paced(pieces):
+        if piece.census.end > max(first, piece.census.first):
+            yield portion, index, _span_of(piece.census.sample)
 
 
 def _holders(ours: Prints, theirs: Sequence[Prints]) -> set[int]:
     """Return the places of those that have some of our records, if each of ours has a pair of its own."""
     own, counts = np.unique(ours, return_counts=True)
-    held = np.sort(np.concatenate(theirs))
+    held = np.sort(np.concatenate([ours[:0], *theirs]))
     if not len(own) or (np.searchsorted(held, own, "right") - np.searchsorted(held, own) < counts).any():
         return set()
     return {

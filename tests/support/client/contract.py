@@ -36,6 +36,14 @@ def cross(one, other):
     return any(min(max(own) - min(its), max(its) - min(own)) > US for own, its in pairs)
 
 
+def meet(one, other):
+    """Whether the seconds that they cover in some hour have one in common."""
+    ours, theirs = ([at // US for at, _ in records] for records in (one, other))
+    hours = {second // 3600 for second in ours} & {second // 3600 for second in theirs}
+    pairs = ([[s for s in seconds if s // 3600 == hour] for seconds in (ours, theirs)] for hour in hours)
+    return any(min(own) <= max(its) and min(its) <= max(own) for own, its in pairs)
+
+
 class Contract:
     """Judges whole files in their order."""
 
@@ -46,21 +54,48 @@ class Contract:
     def records(self):
         return Counter(record for _, part, _ in self.parts for record in part)
 
+    def _wholes(self, file):
+        """Return the files that a counted capture is the beginning of, as long as they have become."""
+        longer = [other for other in self.files if other[: len(file)] == file]
+        return [one for one in longer if not any(len(o) > len(one) and o[: len(one)] == one for o in longer)]
+
     def judge(self, tap, records):
         """Return "copy", "merge", or how many records it adds."""
-        own = records[max((shared(records, other) for other in self.files), default=0) :]
+        own = self._own(records)
         compared = [
-            (part, file)
+            (part, whole)
             for its_tap, part, file in self.parts
+            for whole in [self._wholes(file)]
             if its_tap == tap
-            or (min(len(own), len(part)) >= SHARED_START and not {tap, its_tap} <= {*self.listed})
+            or (
+                min(len(records), max(map(len, whole))) >= SHARED_START
+                and not {tap, its_tap} <= {*self.listed}
+            )
         ]
         new = Counter(own)
-        sharing = [(part, file) for part, file in compared if new.keys() & part and cross(own, part)]
-        if sharing and new <= Counter(chain(*(part for part, _ in compared))):
+        sharing = [file for part, whole in compared if new.keys() & part for file in whole]
+        if any(cross(own, file) for file in sharing) and new <= Counter(
+            chain(*(part for part, _ in compared))
+        ):
             return "copy"
-        if any(Counter(part) <= Counter(after(file, records)) for part, file in sharing):
-            return "merge"
+        for file in (file for part, whole in compared if meet(own, part) for file in whole):
+            rest = after(file, records)
+            if Counter(file) <= Counter(rest) and cross(records if rest is records else own, file):
+                return "merge"
+        return self.take(tap, records)
+
+    def take(self, tap, records):
+        """Count a file, as `--separate` does, and return how many records it adds."""
+        own = self._own(records)
         self.files.append(records)
         self.parts += [(tap, own, records)] * bool(own)
         return len(own)
+
+    def _own(self, records):
+        """A short beginning is the start of just one of the files that go on from it."""
+        files = (
+            one
+            for one in self.files
+            if len(one) >= min(SHARED_START, len(records)) or one in self._wholes(one)
+        )
+        return records[max((shared(records, other) for other in files), default=0) :]

@@ -1,0 +1,250 @@
+"""A counted file as a whole, whatever appends, early copies, days and compactions have made of its receipts.
+
+The receipts with one `start` are one file, unless some of them part later. Then each branch is a file, and
+has the beginning that it shares. A capture that is too short for a `start` belongs to its longer copies.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from functools import cached_property
+from itertools import groupby
+from typing import NamedTuple
+
+from hypersum.capture import holes
+from hypersum.capture.census import HourCount, Span
+from hypersum.capture.sample import DAY_US
+from hypersum.periods import DAY_S, day_of
+from hypersum.plan.day import Day
+from hypersum.plan.ledger import Ledger
+from hypersum.plan.offers import Around
+from hypersum.plan.receipt import Receipt, Segment
+from hypersum.plan.stored import join_hours
+from hypersum.plan.strays import consecutive, number_of, time_of
+from hypersum.plan.tracks import reach_of_file
+
+LAST_DAY = number_of("9999-12-31")  # That has a name.
+
+
+class Counted(NamedTuple):
+    """A receipt, and where it is."""
+
+    day: Day
+    ledger: Ledger
+    at: int
+
+    @property
+    def receipt(self) -> Receipt:
+        return self.ledger.receipts[self.at]
+
+
+class Stretch(NamedTuple):
+    """One day's records of a capture, from one of them to its end."""
+
+    counted: Counted
+    first: int
+    hours: tuple[HourCount, ...]
+
+
+class Times(NamedTuple):
+    """A file's time, and that of each run of its strays."""
+
+    main: Span | None
+    strays: Sequence[Span]
+
+    def crosses(self, other: "Times") -> bool:
+        """One file may be cut out of the other's strays. But all of a writer's may have the same strays."""
+        pairs = (
+            *((self.main, its) for its in (other.main, *other.strays)),
+            *((own, other.main) for own in self.strays),
+        )
+        return any(own and its and own.crosses(its) for own, its in pairs)
+
+
+def stray_runs(hours: Iterable[HourCount], main: Collection[int]) -> Iterator[tuple[list[int], Span]]:
+    """Yield each run of epoch hours that aren't among the `main` ones, and its time."""
+    strays = {hour.epoch_hour: hour for hour in hours if hour.epoch_hour not in main}
+    for run in consecutive(sorted(strays)):
+        if span := time_of(tuple(strays[at] for at in run), ()):
+            yield run, span
+
+
+def times_of(hours: Collection[HourCount], main: Collection[int]) -> Times:
+    real = tuple(hour for hour in hours if hour.epoch_hour in main)
+    return Times(time_of(real, ()), [span for _, span in stray_runs(hours, main)])
+
+
+def days_beside(number: int) -> list[str]:
+    return [day_of(24 * other) for other in (number - 1, number + 1) if 0 <= other <= LAST_DAY]
+
+
+def days_in_doubt(segment: Segment) -> list[str]:
+    """Return the days that may be needed to tell whether a followed file crosses an upload by a second."""
+    hours = (h for h in segment.census.hours if h.last_s % DAY_S < 2 or h.first_s % DAY_S >= DAY_S - 2)
+    return sorted({name for hour in hours for name in days_beside(hour.epoch_hour // 24)})
+
+
+class File:
+    """Its receipts in some days."""
+
+    def __init__(self, counted: Iterable[Counted]) -> None:
+        """They are then in the order of their days, and in each the longest comes first."""
+        self.counted = sorted(counted, key=lambda one: (one.day.day, -one.receipt.segment.end, one.at))
+        self.longest = max((one.receipt.segment for one in self.counted), key=lambda one: one.end)
+
+    @property
+    def title(self) -> str:
+        """Its name and its first receipt. A branch may share that with another, so it gives its last."""
+        adding = (one for one in self.counted if one.receipt.hours)
+        first = min(adding, key=lambda one: (one.day.day, one.receipt.first, one.at), default=self.counted[0])
+        named = self.longest if first.ledger.has_forked(self.longest) else first.receipt.segment
+        return f"{named.origin} (receipt {named.id})"
+
+    def _by_day(self) -> Iterator[tuple[str, list[Counted]]]:
+        return ((name, list(own)) for name, own in groupby(self.counted, lambda one: one.day.day))
+
+    @cached_property
+    def stretches(self) -> list[Stretch]:
+        """Each of its records once."""
+        return [one for _, own in self._by_day() for one in _stretches(own)]
+
+    @cached_property
+    def hours(self) -> tuple[HourCount, ...]:
+        return join_hours(hour for one in self.stretches for hour in one.hours)
+
+    @cached_property
+    def times(self) -> Times:
+        """Its time reaches into the days that it is known to have, even if those weren't given."""
+        main, beyond_us = set[int](), list[int]()
+        days = dict(self._by_day())
+        for name, own in days.items():
+            reach = reach_of_file([one.receipt for one in own], number := number_of(name))
+            main.update(reach.hours)
+            for passes, other, sure_us in (
+                (reach.before, number - 1, number * DAY_US - 1),
+                (reach.after, number + 1, (number + 1) * DAY_US),
+            ):
+                if passes and (other_name := day_of(24 * other)) not in days:
+                    over = (
+                        one.receipt.segment.census.sample
+                        for one in own
+                        if other_name in one.receipt.other_days
+                    )
+                    beyond_us += sure_us, *(s.first_us if other < number else s.last_us for s in over if s)
+        span, strays = times_of(self.hours, main)
+        if span and beyond_us:
+            span = Span(min(span.first_us, *beyond_us), max(span.last_us, *beyond_us))
+        return Times(span, strays)
+
+    @cached_property
+    def days_without(self) -> set[str]:
+        """The days in which it has packets that these receipts may lack.
+
+        A deleted day has them again only when the parts that it has taken since reach as far as the lost.
+        """
+        days, owed_by = set[str](), dict[tuple[int, int], set[str]]()
+        for receipt in (one.receipt for one in self.counted):
+            segment, others = receipt.segment, receipt.other_days
+            days.update(others, dict(segment.parent.days if segment.parent else ()))
+            # A range of records is owed to the days that every one of its receipts names as another.
+            records = segment.first, segment.end
+            owed_by[records] = owed_by[records].intersection(others) if records in owed_by else set(others)
+        lost = days - {one.day.day for one in self.counted}
+        for day in set[str]().union(*owed_by.values()) - lost:
+            owed = holes.joined(records for records, its in owed_by.items() if day in its)
+            if holes.without(
+                owed, holes.joined(records for records, its in owed_by.items() if day not in its)
+            ):
+                lost.add(day)
+        return lost
+
+
+def _stretches(longest_first: Sequence[Counted]) -> list[Stretch]:
+    """Go back from a file's end in one day. An append whose parent is compacted away gives what it adds."""
+    found, until = list[Stretch](), holes.NO_END
+    ends = Counter(one.receipt.segment.end for one in longest_first)
+    for one in longest_first:
+        segment = (receipt := one.receipt).segment
+        if segment.census.hours and segment.end <= until:
+            is_orphan = (
+                segment.parent and not ends[segment.first] and ends[receipt.first] > (not receipt.hours)
+            )
+            if segment.refusal or is_orphan or (receipt.first == segment.first and not segment.holes):
+                found.append(Stretch(one, until := receipt.first, receipt.hours))
+            else:
+                found.append(Stretch(one, until := segment.first, segment.census.hours))
+    return [one for one in reversed(found) if one.hours]
+
+
+def files_with(one: Counted, around: Around) -> list[File]:
+    """Return the files that a receipt is a part of. They are several only if they begin alike."""
+    segment, ledger = one.receipt.segment, one.ledger
+    if not segment.start and (longer := ledger.longer_copies(segment)):
+        last = {ledger.receipts[at].segment.sure_file: at for at in longer}.values()
+        whole = (at for at in last if (s := ledger.receipts[at].segment).start or not ledger.longer_copies(s))
+        return [file for at in whole for file in _branches(_kin(one._replace(at=at), around))]
+    return _branches(_kin(one, around), segment.identity)
+
+
+def beginning_of(append: Segment, one: Counted, around: Around) -> set[bytes]:
+    """Return the identities of the captures that an append goes on from, among one that has its `start`."""
+    return _beginnings(_parents(append), _earlier(_kin(one, around)))
+
+
+def _kin(one: Counted, around: Around) -> list[Counted]:
+    """Return the receipts that have its `start`, or else its key, in all the days that they lead to."""
+    segment, found = one.receipt.segment, list[Counted]()
+    seen, waiting = {one.day.day}, [one.day.day]
+    while waiting:
+        day, ledger = around[name := waiting.pop()]
+        places = ledger.with_start(segment) if segment.start else [ledger.index_of(segment.key)]
+        own = [Counted(day, ledger, at) for at in places if at is not None]
+        named = set(days_beside(number_of(name)) if own else ())
+        for receipt in (each.receipt for each in own):
+            parent = receipt.segment.parent
+            named.update(receipt.other_days, dict(parent.days) if parent else ())
+        waiting += sorted(other for other in named - seen if other in around)
+        seen |= named
+        found += own
+    return found
+
+
+def _branches(kin: list[Counted], through: bytes = b"") -> list[File]:
+    """Return their files, or only those that have a capture with some identity."""
+    if not any(one.ledger.has_forked(one.receipt.segment) for one in kin):
+        return [File(kin)]
+    earlier = _earlier(kin)
+    ends = {one.receipt.segment.identity for one in kin if one.receipt.segment.census.hours}
+    tips = ends.difference(*(earlier[end] for end in ends))
+    chosen = [through] if through in tips else sorted(tips)
+    branches = ((tip, _beginnings([tip], earlier)) for tip in chosen)
+    # What goes on from a tip is a notice, which has no packets here but tells of the file's next day.
+    return [
+        File(
+            one for one in kin if one.receipt.segment.identity in own or tip in _parents(one.receipt.segment)
+        )
+        for tip, own in branches
+        if not through or through in own
+    ]
+
+
+def _parents(segment: Segment) -> list[bytes]:
+    return [segment.parent.identity, *dict(segment.parent.days).values()] if segment.parent else []
+
+
+def _earlier(kin: Iterable[Counted]) -> dict[bytes, set[bytes]]:
+    """Return, by identity, those of the shorter captures that it is known to begin with."""
+    earlier = defaultdict[bytes, set[bytes]](set)
+    for one in kin:
+        segment, ledger = one.receipt.segment, one.ledger
+        earlier[segment.identity].update(_parents(segment))
+        for at in ledger.longer_copies(segment):
+            earlier[ledger.receipts[at].segment.identity].add(segment.identity)
+    return earlier
+
+
+def _beginnings(ends: Iterable[bytes], earlier: dict[bytes, set[bytes]]) -> set[bytes]:
+    found = set(waiting := list(ends))
+    while waiting:
+        waiting += (new := earlier.get(waiting.pop(), set()) - found)
+        found |= new
+    return found

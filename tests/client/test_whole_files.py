@@ -1,0 +1,234 @@
+"""A file is judged as a whole: no verdict depends on its cuts, on midnight, on compaction or on pages."""
+
+import os
+import random
+import subprocess
+import sys
+from collections import Counter
+from itertools import pairwise
+
+import pytest
+
+from hypersum.errors import CopiedAppend, Copy, Refused
+from hypersum.plan import guard, ledger
+from tests.capture import wire
+from tests.client.commands import cells_of, run, write
+from tests.client.copies import DAYS, with_days
+from tests.support.client.contract import Contract
+from tests.support.client.links import ARP, HOUR_US, NOON_US, US, follow, link, merged
+from tests.support.permissions import HEEDING_MODES
+
+SEEDS = range(*map(int, os.environ.get("HYPERSUM_CUTS", "0 60").split()))  # The first, and the end.
+MIDNIGHT_US = NOON_US + 12 * HOUR_US
+
+
+def records_of(packets):
+    return [(one.time_us, one.frame) for one in packets]
+
+
+def counted_files(rng):
+    """Return some files of 20 s that may begin alike, with midnight among their packets or far away."""
+    start_us = rng.choice([NOON_US, MIDNIGHT_US - rng.randrange(21 * US), MIDNIGHT_US - 10 * US])
+    first, second = (link(600, seed, start_us, 20) for seed in (0, 1))
+    at = rng.choice([4, 99, 100, 250])
+    filler = [ARP] * rng.choice([0, 0, 1])
+    others = [], [second], [second[300:]], [first[:at] + second[at:]], [second[:90]]
+    return [filler + one for one in (first, *rng.choice(others))], link(600, 2, start_us, 20)
+
+
+def made_from(rng, files, fresh):
+    """Return a file that an operator might make of counted ones."""
+    one, other = rng.choice(files), rng.choice(files)
+    edge = next((at for at, packet in enumerate(one) if packet.time_us >= MIDNIGHT_US), 300)
+    lo = rng.choice([1, 20, rng.randrange(len(one)), edge, max(1, edge - 20), len(one) - 20])
+    hi = lo + rng.choice([1, 19, 99, 100, 300])
+    return rng.choice(
+        [
+            one[lo:hi],
+            one[lo:hi],
+            one[lo :: rng.choice([1, 2, 7])],
+            one[:lo] + one[lo + 1 :: 2],
+            merged(one[lo:], fresh[300:]),
+            merged(one, fresh[rng.choice([0, 150]) :]),
+            merged(one, other)[1:],
+            one + merged(one, fresh),
+            one[:lo] + fresh[lo:],
+            one + other[lo:hi],
+        ]
+    )
+
+
+async def deliver(days, rng, tap, packets):
+    """Send a file whole, as it grows, in appends, or in several of those ways. Any of it may be compacted."""
+
+    def packets_of(first, last):
+        return wire.pcap(sent[last.upload][first.first : last.end])
+
+    sent = days.__dict__.setdefault("sent", {})
+    edge = next((at for at, packet in enumerate(packets) if packet.time_us >= MIDNIGHT_US), 0)
+    for _ in range(rng.choice([1, 1, 2])):
+        ends = {rng.choice([edge, edge + 3, 4, 50, len(packets) - 9, rng.randrange(600)]) for _ in range(8)}
+        ends = sorted(rng.sample(sorted(ends), rng.randrange(len(ends))))
+        follows, parent = rng.random() < 0.7, None
+        for end in (*(end for end in ends if 0 < end < len(packets)), len(packets)):
+            parent = parent if follows and parent and parent.start else None
+            part = packets[parent.packets if parent else 0 : end]
+            parent = await days.send(wire.pcap(part), parent, tap=tap, separate=True)
+            for name in DAYS if rng.random() < 0.3 else ():
+                sent.update({upload: packets for upload in days.files if upload not in sent})
+                await days.compact(name, packets_of)
+        sent.update({upload: packets for upload in days.files if upload not in sent})
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_verdict_is_the_models_however_the_counted_files_came(seed, monkeypatch):
+    async def scenario(days):
+        days.listed_taps = model.listed
+        for packets in files:
+            await deliver(days, rng, "a", packets)
+            model.take("a", records_of(packets))
+        for name in DAYS if rng.random() < 0.3 else ():  # As after a change of coordinator.
+            days.index._ledgers[name] = ledger.Ledger((await days.index.ledger(name)).receipts)
+        for _ in range(4):
+            tap, packets = rng.choice("aab"), made_from(rng, files, fresh)
+            try:
+                await days.send(wire.pcap(packets), tap=tap) if packets else None
+                answer = days.ack.new_packets if packets else 0
+            except Refused as refusal:
+                answer = "copy" if isinstance(refusal, Copy) else "merge"
+                assert answer == "copy" or "every packet" in str(refusal)
+            assert answer == (model.judge(tap, records_of(packets)) if packets else 0)
+
+    rng = random.Random(seed)
+    model, (files, fresh) = Contract(rng.choice([(), ("a",), ("a", "b")])), counted_files(rng)
+    if seed % 2:
+        monkeypatch.setattr(guard, "PAGE_LOOKS", rng.choice([1, 20]))
+        monkeypatch.setattr(ledger, "MOST_AT_ONCE", rng.choice([0, 2]))
+    with_days(scenario)
+
+
+async def require_all(days, *files):
+    assert await days.packets() == Counter(packet.frame for packets in files for packet in packets)
+
+
+def test_a_followed_file_stays_one_once_nothing_is_left_to_compact():
+    async def scenario(days):
+        await follow(days, old, 200)
+        for name in DAYS:
+            (await days.index.ledger(name)).chains.clear()
+        for part in old[590:700], old[603:615]:
+            with pytest.raises(Copy):
+                await days.send(wire.pcap(part))
+        await days.send(wire.pcap(new))
+        assert days.ack.new_packets == len(new)
+
+    packets = link(1200, start_us=MIDNIGHT_US - 60 * US)
+    old, new = packets[:800], packets[500:]
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("early", [50, 1150])
+def test_a_files_short_part_is_compared_with_another_taps_copy(early):
+    async def scenario(days):
+        for end in early, 1200:
+            await days.send(wire.pcap(link(1200)[:end]))
+        with pytest.raises(Copy):
+            await days.send(wire.pcap(link(1200)[20:]), tap="b")
+
+    with_days(scenario)
+
+
+def test_a_copys_short_end_is_compared_with_another_taps_file():
+    async def scenario(days):
+        await days.send(wire.pcap(link(1200)))
+        await days.send(wire.pcap(link(1200)[500:590]), tap="b")
+        with pytest.raises(Copy):
+            await days.send(wire.pcap(link(1200)[500:650]), tap="b")
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("size", [1200, 150], ids=["whole", "followed"])
+def test_a_followed_filter_is_a_copy_though_it_begins_as_its_source_does(size):
+    async def scenario(days):
+        await follow(days, link(1200), size)
+        parent = await days.send(wire.pcap(link(1200)[:300]))
+        for rest in link(1200)[300:400] + link(1200)[400::2], link(1200)[301::2]:
+            with pytest.raises(CopiedAppend):
+                await days.send(wire.pcap(rest), parent)
+        await require_all(days, link(1200))
+
+    with_days(scenario)
+
+
+def test_an_append_is_no_copy_of_its_own_file_but_may_be_of_a_shorter_fork():
+    async def scenario(days):
+        await days.send(wire.pcap(fork := own[:150] + link(1200, 1)[150:250]))
+        parent = None
+        for first, end in pairwise((0, 200, 400)):
+            parent = await days.send(wire.pcap(own[first:end]), parent)
+        with pytest.raises(CopiedAppend):
+            await days.send(wire.pcap(fork[170:220]), parent)
+        await days.send(wire.pcap(own[170:220]), parent)
+        assert days.ack.new_packets == 50
+
+    own = link(1200)
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("early", [4, 150])
+def test_two_forks_of_one_early_copy_are_two_files(early):
+    async def scenario(days):
+        for packets in beginning, *forks:
+            await days.send(wire.pcap(packets))
+        for packets in forks:
+            with pytest.raises(Refused, match="every packet of"):
+                await days.send(wire.pcap(merged(packets, link(1200, 3, NOON_US - US))))
+        await days.send(wire.pcap(merged(forks[1][early:], link(1200, 3))))  # It lacks the beginning.
+
+    beginning = link(1200)[:early]
+    forks = [beginning + link(1200, seed)[early:] for seed in (1, 2)]
+    with_days(scenario)
+
+
+def test_a_followed_file_fills_its_last_day_again_though_another_has_all_its_packets_there():
+    async def scenario(days):
+        await follow(days, old, 250)
+        await days.send(wire.pcap(new))
+        await days.forget(DAYS[1])
+        for packets in new, old:
+            await days.send(wire.pcap(packets))
+        await require_all(days, old, new)
+
+    packets = link(1200, start_us=MIDNIGHT_US - 60 * US)
+    old, new = packets[:800], packets[500:]
+    with_days(scenario)
+
+
+@pytest.mark.parametrize(("source", "converted"), [(12, 101), (14, 101), (50, 9), (149, 258)])
+def test_a_slice_is_a_copy_in_the_link_type_that_a_converter_prefers(source, converted):
+    async def scenario(days):
+        await days.send(wire.pcap(packets, source))
+        await days.send(wire.pcap(packets, converted))
+        assert days.ack.duplicate
+        with pytest.raises(Copy):
+            await days.send(wire.pcap(packets[100:200], converted))
+
+    pktap = b"".join(number.to_bytes(4, "little") for number in (108, 1, 101)).ljust(108, b"\0")
+    header = {101: b"", 9: b"\xff\x03\x00\x21", 258: pktap}[converted]
+    packets = [one._replace(frame=header + one.frame[14:], wire=0) for one in link(300)]
+    with_days(scenario)
+
+
+def test_a_source_that_cannot_be_read_just_now_has_not_gone(tmp_path):
+    store, part = tmp_path / "store", write(tmp_path / "cases/slice.pcap", wire.pcap(link(1200)[300:700]))
+    run("build", write(tmp_path / "spool/east/0.pcap", wire.pcap(link(1200))), "--out", store)
+    (tmp_path / "spool").chmod(0)
+    try:
+        words = [*HEEDING_MODES, sys.executable, "-m", "hypersum", "build", part, "--out", store]
+        done = subprocess.run(words, capture_output=True, text=True, check=False)
+    finally:
+        (tmp_path / "spool").chmod(0o755)
+    assert done.returncode == 1 and "east/0.pcap can't be read: Permission denied" in done.stderr
+    assert "is a copy" in run("build", part, "--out", store).err
+    assert cells_of(store, DAYS[0]) == wire.cells(link(1200))

@@ -1,0 +1,187 @@
+"""However many files an upload meets, one offer costs the coordinator a page, and the work only adds up."""
+
+import asyncio
+import sys
+from functools import cache
+
+import numpy as np
+import pytest
+
+from hypersum.errors import Copy, Refused
+from hypersum.periods import start_s
+from hypersum.plan import guard, ledger, records
+from hypersum.store import pacing
+from hypersum.work.intake import admit
+from tests.capture.forms import bulk
+from tests.client.copies import DAYS, Pieces, with_days
+
+FIRST_S, FEW, EACH = start_s(DAYS[0]), 40, 100  # So many files, of so many packets.
+
+
+@pytest.fixture(autouse=True)
+def small_pages(monkeypatch):
+    """A fiftieth of their size, so that 400 files stand for 20,000."""
+    monkeypatch.setattr(guard, "PAGE_LOOKS", guard.PAGE_LOOKS // 50)
+    monkeypatch.setattr(ledger, "MOST_AT_ONCE", ledger.MOST_AT_ONCE // 50)
+
+
+@cache
+def packets(files, each=EACH, first_source=0):
+    seconds = FIRST_S + np.arange(files * each) * 100 // each
+    return seconds, first_source + np.arange(files * each)
+
+
+def part(whole, cut):
+    return bulk(*(column[cut] for column in whole))
+
+
+class Meter:
+    """Counts the lines of Python that each offer takes, and those of the node in between."""
+
+    def __init__(self, days):
+        self.days, self.offers, self.replies, self.node, self._is_offering = days, [], [], 0, False
+
+    def _count(self, *_):
+        if self._is_offering:
+            self.offers[-1] += 1
+        else:
+            self.node += 1
+        return self._count
+
+    async def _offer(self, offer):
+        self.offers.append(0)
+        self._is_offering = True
+        try:
+            verdict = await self.days.index.offer(offer)
+        finally:
+            self._is_offering = False
+        self.replies.append(len(records.encode(verdict)) + len(records.encode(offer.findings)))
+        return verdict
+
+    async def send(self, data, tap="a", parent=None):
+        segment, before = self.days.segment_of(data, parent, tap=tap), sys.gettrace()
+        await self.days.journal.secure()  # So that no other task has work.
+        sys.settrace(self._count)
+        try:
+            return (await admit(segment, Pieces(self.days), self._offer)).new_packets
+        except Refused as refusal:
+            return "copy" if isinstance(refusal, Copy) else str(refusal)[:22]
+        finally:
+            sys.settrace(before)
+
+
+def with_strays(seconds, sources):
+    strays = FIRST_S - 2 * 86400 * np.arange(1, 31)
+    return bulk(np.r_[seconds, strays], np.r_[sources, strays])
+
+
+UPLOADS = {  # Each with its verdict, or None if it counts whole.
+    "a quiet file": (lambda files: part(packets(files, 1, 10**6), slice(None, None, files // 20)), None),
+    "a long file": (lambda files: bulk(*packets(files, 200, 10**6)), None),
+    "a long file with strays": (lambda files: with_strays(*packets(files, 200, 10**6)), None),
+    "a filter": (lambda files: part(packets(files), slice(1, None, 7)), "copy"),
+    "a merge": (lambda files: bulk(*packets(files + 1)), "it has every packet of"),
+}
+
+
+@pytest.mark.parametrize("is_followed", [False, True], ids=["files", "appends"])
+@pytest.mark.parametrize("name", UPLOADS)
+def test_ten_times_as_many_receipts_cost_an_offer_no_more(name, is_followed):
+    async def scenario(days):
+        parent = None
+        for first in range(EACH, files * EACH, EACH):  # So that a merge doesn't begin as they do.
+            data = part(packets(files), slice(first, first + EACH))
+            parent = await days.send(data, parent if is_followed and first % (10 * EACH) else None)
+        if name == "a filter":
+            await days.send(part(packets(files), slice(EACH)))
+        meters.append(meter := Meter(days))
+        answer = await meter.send(make(files))
+        assert answer == verdict if verdict else answer > 0
+        assert days.searches <= 12 + files * (name == "a filter")
+
+    (make, verdict), meters = UPLOADS[name], []
+    for files in FEW, 10 * FEW:  # noqa: B007
+        with_days(scenario)
+    few, many = meters
+    assert max(many.offers) < 2 * max(few.offers) and max(many.replies) < 2 * max(few.replies)
+    # A longer upload's sample clears a smaller share of the files. Their square would be a hundredfold.
+    assert sum(many.offers) < 30 * sum(few.offers) and many.node < 30 * max(few.node, 10 * FEW)
+
+
+def test_a_quiet_writers_append_costs_no_more_for_the_busy_ones_earlier_appends():
+    async def scenario(days):
+        for writer in range(3):
+            parent, busy = None, packets(appends, 1000, writer * 10**6)
+            for first in range(0, appends * 1000, 1000):
+                parent = await days.send(part(busy, slice(first, first + 1000)), parent, separate=True)
+        seconds, sources = packets(appends + 1, EACH, 10**7)
+        parent = await days.send(bulk(seconds[: appends * EACH - 3], sources[: appends * EACH - 3]))
+        meters.append(meter := Meter(days))
+        assert await meter.send(bulk(seconds[parent.packets :][:1], sources[-1:]), parent=parent) == 1
+
+    meters = []
+    for appends in 30, 120:  # noqa: B007
+        with_days(scenario)
+    assert sum(meters[1].offers) < 1.3 * sum(meters[0].offers)
+
+
+def test_another_upload_waits_for_one_page_at_most(monkeypatch):
+    async def scenario(days):
+        for first in range(0, 2 * FEW * EACH, EACH):
+            await days.send(part(packets(2 * FEW), slice(first, first + EACH)))
+        meter = Meter(days)
+        long = days.segment_of(bulk(*packets(2 * FEW, 200, 10**6)))
+        sending = asyncio.ensure_future(admit(long, Pieces(days), meter._offer))
+        for number in range(3):
+            await asyncio.sleep(0)
+            before = len(meter.offers)
+            await days.send(bulk([FIRST_S + 80_000], [number]), tap=str(number))
+            assert len(meter.offers) <= before + 1 and not sending.done()
+        assert (await sending).new_packets == long.end
+
+    monkeypatch.setattr(pacing, "monotonic", iter(np.arange(10**6) / 1000).__next__)
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("change", ["a holder comes", "a merged file comes", "the day goes", "compaction"])
+def test_a_verdict_holds_for_the_day_as_it_is_after_the_last_page(change):
+    async def scenario(days):
+        async def offer(one):
+            verdict = await days.index.offer(one)
+            gathers = verdict.suspicion and (verdict.suspicion.progress.gathered or change != "compaction")
+            if gathers and not pages:
+                assert not verdict.suspicion.is_last
+                pages.append(verdict)
+                await meddle()
+            return verdict
+
+        async def meddle():
+            if change == "the day goes":
+                await days.forget(DAYS[0])
+            elif change == "compaction":
+                await days.compact(
+                    DAYS[0], lambda first, last: part(whole, slice(EACH + first.first, EACH + last.end))
+                )
+            else:
+                await days.send(part(whole, slice(EACH) if change == "a holder comes" else slice(10, 60)))
+
+        parent, pages = None, []
+        for first in range(EACH, 2 * FEW * EACH, EACH):
+            parent = await days.send(part(whole, slice(first, first + EACH)), parent)
+        segment = days.segment_of(part(whole, cut))
+        if refusal:
+            with pytest.raises(Refused, match=refusal):
+                await admit(segment, Pieces(days), offer)
+        else:
+            assert (await admit(segment, Pieces(days), offer)).new_packets == segment.end
+        assert pages
+
+    whole = packets(2 * FEW)
+    cut, refusal = {
+        "a holder comes": (slice(1, None, 2), "is a copy"),
+        "a merged file comes": (slice(1, -1), "every packet of"),
+        "the day goes": (slice(EACH + 1, None, 2), ""),
+        # It has one record twice, which the appends and what replaces them have once.
+        "compaction": (np.r_[EACH + 1, EACH + 1 : 2 * FEW * EACH : 2], ""),
+    }[change]
+    with_days(scenario)
