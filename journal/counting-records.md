@@ -34,6 +34,8 @@ The last rule was chosen because no threshold in it can remove an acknowledged r
 
 ## How the guard works
 
+[guard-pages](guard-pages.md) has how its work was later divided, and how a file is put together.
+
 - **The coordinator can only acquit** (`plan/guard.py`). One marked record of the upload that every receipt of its time lacks shows that it is no copy. One marked record of a counted file that the upload's sample lacks shows that it is no merge. So do the hours' counts and seconds.
 - **A worker convicts** (`work/proving.py`). It first seeks one marked record, and then pairs 64-bit prints of all of them, in slices of time of up to 8 million. A proof needs as many pairs as the receipt has packets, so a record that a reading misses can only let the file count.
 - **Two that arrive together.** A worker's findings name the uploads that it has compared. The coordinator looks again at each offer, and asks again if another has come. Nothing of a finding is stored, so a takeover changes nothing.

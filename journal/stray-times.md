@@ -15,7 +15,7 @@ A file's hours form runs. A run is stray if the largest has ten times its packet
 | A share of the largest run alone | A quiet link's file can be mostly fillers, and its real hour would be the stray. Hence the rule for 1970 |
 | Store each file's real first and last microsecond | Not built. It would save a short reading for each rotation with strays, but older receipts need the hours anyway |
 
-A receipt has only its own day's hours. The rest of its file is taken for one run, which joins a run that touches that midnight. That hid gaps ([H607](bugs/H607.md)), so from format 5 on it also notes the strays that the whole file shows in and beside its day. The estimate stays for older receipts, and since it makes strays of a file that is scattered over hundreds of days.
+A receipt has only its own day's hours. The rest of its file is taken for one run, which joins a run that touches that midnight. That hid gaps ([H607](bugs/H607.md)), so from format 5 on it also notes the strays that the whole file shows in and beside its day. The estimate stays only for older receipts. It was first kept for all, since it makes strays of a file that is scattered over hundreds of days, but it did so to sound files too ([H1001](bugs/H1001.md)).
 
 ## Wrong guesses
 
