@@ -1,9 +1,13 @@
 """A few packets with no time or a wrong one are counted, and cause no refusal, reading or gap."""
 
+import sys
+
 import pytest
 from msgspec.structs import replace
 
+from hypersum.plan.admission import Offer, judge
 from hypersum.plan.coverage import Coverage
+from hypersum.plan.day import Day
 from hypersum.plan.file_runs import MOST_RUNS
 from hypersum.plan.strays import Strays
 from tests.capture import wire
@@ -44,6 +48,50 @@ def test_a_short_file_is_not_compared_with_all_that_begin_with_its_filler(monkey
 
     monkeypatch.delattr(Pieces, "identities")
     with_days(scenario)
+
+
+@pytest.mark.parametrize("count", [30, 90, 120])
+@pytest.mark.parametrize("order", [1, -1])
+def test_files_with_one_filler_are_not_compared_with_each_other(count, order, monkeypatch):
+    async def scenario(days):
+        for number in range(20)[::order]:
+            await days.send(wire.pcap([FILLER, *minute(number, count)]))
+        assert days.total == 20 * (count + 1) and not days.searches
+        assert not any(one.segment.comparisons for one in (await days.index.ledger(DAY)).receipts)
+        await days.send(wire.pcap([FILLER, *minute(7, count)[:20]]))
+        await days.send(wire.pcap([FILLER, *minute(9, count), *minute(30, 5)]))
+        assert days.total == 20 * (count + 1) + 5
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("count", [30, 120])
+def test_an_upload_costs_no_more_for_each_earlier_file_with_its_filler(count):
+    async def scenario(days):
+        for number in range(files):
+            await days.send(wire.pcap([FILLER, *minute(number, count)]))
+        segment = days.segment_of(wire.pcap([FILLER, *minute(files, count)]))
+        parts = {name: (Day(name), await days.index.ledger(name), own) for name, own in segment.by_day()}
+        lines.append(lines_in(lambda: judge(Offer(segment), parts, 1).verdict.ack or pytest.fail("no ack")))
+
+    lines = []
+    for files in 10, 100:  # noqa: B007
+        with_days(scenario)
+    assert lines[1] < 1.2 * lines[0]
+
+
+def lines_in(work):
+    def count(*_):
+        lines.append(None)
+        return count
+
+    lines, before = [], sys.gettrace()
+    sys.settrace(count)
+    try:
+        work()
+    finally:
+        sys.settrace(before)
+    return len(lines)
 
 
 def test_bursts_of_one_size_are_no_strays_though_their_other_days_have_ten_times_as_many():

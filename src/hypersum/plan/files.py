@@ -177,12 +177,18 @@ def _stretches(longest_first: Sequence[Counted]) -> list[Stretch]:
 
 def files_with(one: Counted, around: Around) -> list[File]:
     """Return the files that a receipt is a part of. They are several only if they begin alike."""
-    segment, ledger = one.receipt.segment, one.ledger
-    if not segment.start and (longer := ledger.longer_copies(segment)):
-        last = {ledger.receipts[at].segment.sure_file: at for at in longer}.values()
-        whole = (at for at in last if (s := ledger.receipts[at].segment).start or not ledger.longer_copies(s))
-        return [file for at in whole for file in _branches(_kin(one._replace(at=at), around))]
-    return _branches(_kin(one, around), segment.identity)
+    if not (longer := {each.receipt.segment.sure_file: each for each in grown_from(one, around)}):
+        return _branches(_kin(one, around), one.receipt.segment.identity)
+    whole = (each for each in longer.values() if not grown_from(each, around))
+    return [file for each in whole for file in _branches(_kin(each, around))]
+
+
+def grown_from(one: Counted, around: Around) -> list[Counted]:
+    """Return the longer copies of a capture that has no `start`. A deletion may have left them in one day."""
+    if (segment := one.receipt.segment).start:
+        return []
+    days = (around[name] for name in (one.day.day, *one.receipt.other_days) if name in around)
+    return [Counted(day, ledger, at) for day, ledger in days for at in ledger.longer_copies(segment)]
 
 
 def beginning_of(append: Segment, one: Counted, around: Around) -> set[bytes]:
