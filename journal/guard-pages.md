@@ -1,0 +1,39 @@
+# The guard works in pages, on whole files
+
+## The problem
+
+Release 0.10.0 judged an upload against every receipt of its time in one call, under the lock of all offers. A small file that spans a day met them all, so it deposed each coordinator in turn ([C1003](bugs/C1003.md), [L1001](bugs/L1001.md), [V1002](bugs/V1002.md), [K1050](bugs/K1050.md)).
+It also took an append, a day's part or what a receipt adds for the file, in five different places ([C1001](bugs/C1001.md), [C1002](bugs/C1002.md), [C1006](bugs/C1006.md), [H1001](bugs/H1001.md), [H1003](bugs/H1003.md)).
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| Yield after each file | Built first. Nobody was deposed, but the lock was held throughout: another tap waited 6.4 s, and V1002's file had no answer in 60 s |
+| Keep each upload's judgement on the coordinator | Not built. Any call may be repeated, so a page could be lost, and a takeover would begin again |
+| Answer each page on the node as it comes | Not built. A large upload would be read once for each page |
+| Keep a summary of each file in the ledger | Not built. A file's days, forks and expired parts change apart from its receipts, and nearly all receipts are cleared without it |
+| **Pages that the node keeps, and a cursor that the offer brings back** | Chosen |
+
+## How it works
+
+- **An offer gets 2,000 looks at receipts.** Putting a file together and sending a segment count as several. The answer has a cursor for each day, and the lock is let go. Receipts only come at a ledger's end, so those that arrive meanwhile are in a later page, and the last page speaks for the day as it then is.
+- **A stamp** covers what a cursor rests on: deletions, retractions, the listed taps, and where the upload's own records begin. If it changes, the pages begin again.
+- **A suspect is a key and a mark.** The node seeks all the marks in one reading. Only then does it send for a file, one at a time, since one merge is proof enough.
+- **A scout needs only the receipts of its second.** All the holders are gathered only if it is found, which nearly always means a true copy or merge.
+- **A file is put together in `plan/files.py` alone,** from the receipts that have its `start`. Only its last receipt in the first day that is searched does that, so no page need remember which files have been seen.
+
+## What failed
+
+- **Beginning again when a compaction straddles the cursor.** A receipt that had been compacted long before straddles it too, so one seed never ended. The node now drops the appends that a later holder stands for.
+- **Clearing a file by what one receipt adds.** A longer copy adds nothing before midnight, yet it spoke for its file there, and seven merges in 400 seeds counted. Its whole capture is looked at.
+- **Calling a file a refill if it adds its beginning's packets again.** A short beginning is added again by each further file that goes on from it, so a filter with a filler counted.
+- **Looking for a short capture's longer copies only in its own day.** After a deletion they may be left only in another.
+
+`tests/client/test_whole_files.py` found the first three. It sends files in random cuts, appends and compactions around a midnight, with pages as small as one look, and compares each later verdict with a model that sees only whole files.
+
+## What is left
+
+- An upload's own cuts still matter, since what has been acknowledged stays. An append isn't tested for a merge, nor against other taps' files.
+- One file's receipts are put together in one step, and sent in one answer. Compaction keeps them few, but not those of appends that each have a stray.
+- An upload of hundreds of days is judged in all of them at each offer. It yields, but holds the lock.
