@@ -183,7 +183,7 @@ def test_rows_have_the_sums_of_their_fields(store, limits, seed):
         own = one._asdict() | {"service": options.get("service") or one.service, "hour": one.hour}
         return *link_of(one, **options), *map(own.get, by)
 
-    is_picked = options.get("min_packets") or options.get("new_since")
+    is_picked = options.get("min_packets")
     own = [one for one in chosen(days, **options) if not is_picked or link_of(one, **options) in kept]
     found, keys, taps = {}, [], [None, *table.tap_names(view)]
     for rows in table.rows(view, by, columns):

@@ -9,6 +9,7 @@ import pytest
 
 import hypersum
 from hypersum.archive.reading import Archive, Undecided
+from hypersum.client.cluster import Cluster
 from hypersum.errors import Copy, HypersumError, Refused
 from hypersum.protocol import api
 from tests.client.commands import COMMAND, Traffic, cells_of, json_lines, run, wait_for, write
@@ -230,3 +231,9 @@ def test_a_wrong_day_with_no_replacement_is_withdrawn_from_an_archive(site, day,
     site.send(day, 2)
     site.archive(day, tmp_path)
     assert holds(tmp_path, day, 2)
+
+
+def test_a_request_may_name_all_the_files_of_a_large_tap(cluster):
+    ids = tuple(f"{at:032x}-{at:032x}" for at in range(50_000))
+    with Cluster(cluster.client_file) as client, pytest.raises(HypersumError, match="have changed since"):
+        client.call(api.Retract("2020-02-02", ids, dry_run=True))

@@ -33,6 +33,7 @@ LARGE_CALL_BYTES = {
     uploads.SendBundle.route(): uploads.BUNDLE_BYTES + MIB,
     api.AskForRoom.route(): 4 * MAX_FRAMING_BYTES,
     api.SetTap.route(): 4 * MIB,
+    api.Retract.route(): 16 * MIB,  # The ids of 240,000 files.
     api.TakeTaps.route(): 4 * MIB,
     api.Recount.route(): 32 * MIB,  # No receipt has over 8 MiB in the catalog.
     api.Restore.route(): 1024 * MIB,

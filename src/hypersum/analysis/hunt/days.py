@@ -115,7 +115,9 @@ class Day:
         whole = self.view.whole(self.name)
         cells = (whole.periods[WHOLE_DAY].cells or 0) if WHOLE_DAY in whole.periods else 0
         sections = [own.minutes if own.by_destination and self.has_minutes else own for own in LINKS]
-        sections = sections[2 * only_received :]
+        # Quiet destinations' minutes may have gone, and then only the rows have their hours.
+        is_thinned = self.has_minutes and bool(self.view.lack("quiet minutes"))
+        sections = [*sections[2 * only_received :], *LINKS[2:] * is_thinned]
         layers = self._layers()
         parts: Any = [[(page.period, page.choice) for page in layer] for layer in layers]
         made_of = LAYOUT, EDITION, list(UNITS.values()), inside, sections, self.view.selection.filter, parts
@@ -134,9 +136,11 @@ class Day:
             count = sum(page.cells.get(page.stored(stored), 0) for layer in layers for page in layer)
             most = min(max(SCAN_RECORDS // (count or 1), LEAST_SCAN_RECORDS), MOST)
             hosts, floors = (first := surveyed(section, Survey(inside, most))).lacking(MOST)
-            return first.completed(
-                surveyed(section, Survey(inside, MOST, tuple(floors.tolist())), hosts), MOST
-            )
+            more = surveyed(section, Survey(inside, MOST, tuple(floors.tolist())), hosts)
+            found = first.completed(more, MOST)
+            if is_thinned and section not in LINKS[:2]:
+                return found.only(BY_MINUTE if section.has_minutes else self.measures - BY_MINUTE)
+            return found
 
         fetch_summaries(page for layer in layers for page in layer if page.period.page)  # For their cells.
         found = each(of_section, sections)

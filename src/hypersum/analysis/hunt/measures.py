@@ -238,6 +238,11 @@ class Profile(Struct, frozen=True, array_like=True):
             records = records[np.unique(comparable(records[:, KEY]), return_index=True)[1]]
         return Profile(_largest(records, most, cuts), cuts, self.ends)
 
+    def only(self, measures: Iterable[Measure]) -> "Profile":
+        is_wanted = np.isin(np.arange(SORTS) >> MEASURE_SHIFT, list(measures))
+        records = self.records[is_wanted[self.records[:, SORT].astype(np.intp)]]
+        return Profile(records, self.cuts * is_wanted, self.ends)
+
     def in_order(self) -> "Profile":
         return Profile(
             self.records.take(np.argsort(self.records[:, SORT], kind="stable"), axis=0), self.cuts, self.ends

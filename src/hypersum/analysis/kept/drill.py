@@ -80,7 +80,8 @@ def _needs_table(view: View, by: Sequence[str], sort: breakdown.Sort) -> bool:
 
 def _table_will_do(view: View, by: Sequence[str], conditions: Conditions) -> bool:
     """Its minutes have no destination for unaddressed packets, so those need a selected one."""
-    is_whole = view.selection.filter.dst is not None or not {"dst", "minute"} <= {*by}
+    lists_minutes = "dst" in by and breakdown.takes_minutes(by, conditions)
+    is_whole = view.selection.filter.dst is not None or not lists_minutes
     return is_whole and breakdown.is_stored(view, by, conditions)
 
 

@@ -37,7 +37,7 @@ class _Part(NamedTuple):
 
 def is_stored(view: View, by: Collection[str], conditions: Conditions) -> bool:
     """Whether a table has what this asks for. Its days may still lack some of that."""
-    if not _takes_minutes(by, conditions):
+    if not takes_minutes(by, conditions):
         return {*by} <= {*FIELDS} and not conditions.ports
     ends_us = (end for end in (conditions.from_us, conditions.to_us) if end != Conditions().to_us)
     return (
@@ -49,12 +49,12 @@ def is_stored(view: View, by: Collection[str], conditions: Conditions) -> bool:
 
 def lack_of(view: View, by: Collection[str], conditions: Conditions) -> str:
     """Say why a view's days can't give such a breakdown now, if they can't."""
-    if _takes_minutes(by, conditions):
+    if takes_minutes(by, conditions):
         return view.lack("minutes")
     return view.lack(*table.needs_of(view.selection, _row_fields(by, conditions), ()))
 
 
-def _takes_minutes(by: Collection[str], conditions: Conditions) -> bool:
+def takes_minutes(by: Collection[str], conditions: Conditions) -> bool:
     return "minute" in by or conditions != Conditions(conditions.protocols, conditions.ports)
 
 
@@ -95,22 +95,23 @@ class Breakdown:
         ):
             if self._is_finished(part.rows):
                 held += self._keep(part)
+                if top and sum(len(own.rows) for own in self._parts) > 2 * top:
+                    held -= self._drop_the_rest(top)
             else:
                 unfinished.append(part)
                 held += len(part.rows)
             if held > MAX_ROWS:
-                raise HypersumError(
-                    f"over {MAX_ROWS:,} rows would have to be ranked: select fewer, give -n, or use `export`"
-                )
+                remedy = "select fewer, or use `export`" if top else "select fewer, give -n, or use `export`"
+                raise HypersumError(f"over {MAX_ROWS:,} rows would have to be ranked: {remedy}")
         for part in _merged(unfinished):
             self._keep(part)
         self._parts.sort(key=lambda part: (part.day, part.rows.section))
 
     def _read(self, view: View, on_lack: Callable[[str], None] | None) -> Iterator[_Part]:
         by, conditions = self._by, self._conditions
-        names, takes_minutes = table.tap_names(view) if "tap" in by else [], _takes_minutes(by, conditions)
-        for own in view.split("day").values() if takes_minutes or "hour" in by else [view]:
-            if takes_minutes:
+        names, by_minute = table.tap_names(view) if "tap" in by else [], takes_minutes(by, conditions)
+        for own in view.split("day").values() if by_minute or "hour" in by else [view]:
+            if by_minute:
                 of: Literal["tap", "dst"] = (
                     "dst" if "dst" in by or own.selection.filter != Filter() else "tap"
                 )
@@ -145,6 +146,17 @@ class Breakdown:
             rows = rows[largest(self._ranks(part._replace(rows=rows)), self._top)]  # type: ignore[index]
         self._parts.append(part._replace(rows=rows))
         return len(rows)
+
+    def _drop_the_rest(self, top: int) -> int:
+        """Keep only the first rows of all the parts so far. Return how many have gone."""
+        self._parts.sort(key=lambda part: (part.day, part.rows.section))
+        values, parts = np.concatenate(list(map(self._ranks, self._parts))), self._parts
+        marks = np.zeros(len(values), bool)
+        marks[largest(values, top)] = True
+        each = np.split(marks, np.cumsum([len(part.rows) for part in parts])[:-1])
+        kept = zip(parts, each, strict=True)
+        self._parts = [part._replace(rows=taken(part.rows, own)) for part, own in kept if own.any()]
+        return len(values) - top
 
     def _ranks(self, part: _Part) -> Words:
         return ~_seconds(part) if self._sort == "time" else column_of(part.rows, self._sort)

@@ -9,9 +9,9 @@ from hypersum.analysis.kept.drill import as_rows, drill
 from hypersum.analysis.query import breakdown
 from hypersum.analysis.reader import table
 from hypersum.analysis.reader.view import View
-from hypersum.analysis.shared.selection import Filter
+from hypersum.analysis.shared.selection import Filter, Selection
 from hypersum.errors import Denied, HypersumError, NotFound
-from hypersum.periods import DAY_S, start_s
+from hypersum.periods import DAY_S, HOURS, start_s
 
 Each = Literal["hour", "minute"]
 SECONDS = {"hour": 3600, "minute": 60}
@@ -62,16 +62,28 @@ def rates(
             f"that is {count:,} rows, and {MAX_ROWS:,} are the most: select less, or go by hour"
         )
     sums = {(row[each], row.get("tap")): row for row in _sums(view, [each, *["tap"] * by_tap], conditions)}
-    newest, rows = {time[:10]: time for time in sorted(time for time, _ in sums)}, []
+    rows = []
     for day, own in starts.items():
+        newest = _newest(view, day, each) if view.is_unfinished(day) else None
         for time in (second_text(at_s) + "Z" for at_s in own):
-            if view.is_unfinished(day) and time > newest.get(day, ""):
+            if newest is not None and time > newest:
                 break
             for tap in taps if by_tap else [None]:
                 packets, size = (sums.get((time, tap), {}).get(name, 0) for name in ("packets", "bytes"))
                 row = {"time": time, **({"tap": tap} if by_tap else {}), "packets": packets, "bytes": size}
                 rows.append(row | {"packets_per_s": packets / step_s, "bits_per_s": 8 * size / step_s})
     return rows
+
+
+def _newest(view: View, day: str, each: Each) -> str:
+    """Return the last period in which the day has any packet. A selection may have fallen silent before."""
+    whole = view.whole(day)
+    if not (hours := sorted(whole.periods.keys() & HOURS)):
+        return ""
+    if each == "hour":
+        return second_text(start_s(day) + 3600 * hours[-1]) + "Z"
+    last = View(view.store, Selection((day,), hours=(hours[-1],)), {day: whole})
+    return max((row[each] for row in _sums(last, [each], Conditions())), default="")
 
 
 def _sums(view: View, by: Sequence[str], conditions: Conditions) -> Iterator[dict[str, Any]]:

@@ -71,7 +71,7 @@ def rows(
     sections = [section.rows for section in (Section.UNADDRESSED, *addressed_sections(False))]
     found: Iterator[Cells] = (cells for at in sections for cells in _read(plain, at, columns, keep, names))
     if view.earlier:
-        found = _of_links(found, view.where(min_packets=1, rollup=Rollup()).cells())
+        found = _of_links(found, view.where(min_packets=1, rollup=Rollup(), column="packets").cells())
         if chosen.rollup != Rollup():
             found = summed(rolled_up(cells, *chosen.rollup.bits(cells.section)) for cells in found)
     return _of_links(found, view.cells()) if chosen.min_packets > 1 else found

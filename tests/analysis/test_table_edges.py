@@ -1,0 +1,94 @@
+"""Answers from a table that is thinned, still filling or larger than the ranking can hold."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from hypersum.analysis.hunt.days import Day
+from hypersum.analysis.hunt.measures import BY_MINUTE, Measure
+from hypersum.analysis.kept.conditions import Conditions
+from hypersum.analysis.kept.drill import as_rows, drill
+from hypersum.analysis.query import breakdown, minutes
+from hypersum.analysis.query.rates import rates
+from hypersum.analysis.reader import table
+from hypersum.analysis.reader.view import View
+from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.selection import Selection
+from hypersum.errors import HypersumError
+from hypersum.matrix.table import column_of
+from tests.support.analysis.tables import HEAVY, Fact, Tables, facts
+
+EVE, DAY = "2027-01-01", "2027-01-02"
+FACTS = facts(DAY, ["east", "west"], 400)
+
+
+def opened(store, **options):
+    return View.open(store, Selection.parse(DAY, **options))
+
+
+def fact(minute, src, dst, packets=1, opens=0, day=DAY):
+    return Fact(day, minute, "east", src, dst, 6, (-1, 443), packets, 100 * packets, opens, 0)
+
+
+def test_a_hunt_has_every_destinations_hours_after_its_minutes_have_gone():
+    thinned = Tables().add(FACTS, without=["quiet minutes"], has_minutes=lambda one: one.dst == HEAVY[1])
+    inside = Addresses.parse(["10.0.0.0/8"])
+    before, after = (Day(opened(store)).profile(inside) for store in (Tables().add(FACTS), thinned))
+    assert len(before.of(Measure.PACKETS_RECEIVED)) > 5 and len(after.of(Measure.PACKETS_A_MINUTE)) == 1
+    for measure in set(Measure) - BY_MINUTE - {Measure.SOURCES}:
+        assert sorted(after.of(measure).tolist()) == sorted(before.of(measure).tolist()), measure
+
+
+def test_the_table_lists_no_destinations_of_a_time_without_the_unaddressed_packets():
+    view, conditions = opened(Tables().add(FACTS)), Conditions.parse([DAY], start="00:00", end="07:00")
+    with (
+        pytest.raises(HypersumError, match="of a selected destination"),
+        drill(view, ["dst"], conditions, "opens"),
+    ):
+        pass
+
+
+def test_a_minute_that_a_time_cuts_is_given_whole():
+    view = opened(Tables().add([fact(843, "10.0.0.1", "10.0.0.2", 60)]))
+    conditions = Conditions.parse([DAY], start="14:03:10", end="14:03:50")
+    rows = [
+        row
+        for some in minutes.minutes(view, minutes.names_of([]), conditions, print)
+        for row in as_rows(some)
+    ]
+    assert [(row["time"], row["packets"]) for row in rows] == [(f"{DAY}T14:03:00Z", 60)]
+
+
+@pytest.mark.parametrize(("each", "count"), [("hour", 13), ("minute", 726)])
+def test_a_filling_days_rates_show_that_a_host_has_fallen_silent(each, count):
+    store = Tables().add([fact(180, "10.0.0.1", "10.0.0.2", 7), fact(725, "10.0.0.1", "10.0.0.3")])
+    store.published[DAY] = replace(store.published[DAY], version=0)
+    rows = rates(opened(store, so_far=True, dst=["10.0.0.2"]), each, Conditions())
+    assert (len(rows), sum(row["packets"] for row in rows), rows[-1]["packets"]) == (count, 7, 0)
+
+
+def test_new_links_without_opens_keep_their_bytes_in_a_roll_up():
+    today = [fact(1, "10.0.0.1", "10.1.0.1", opens=1), fact(1, "10.0.0.2", "10.1.0.2", 50)]
+    store = Tables().add([fact(1, "10.7.0.1", "10.7.0.2", day=EVE)]).add(today)
+    view = opened(store, count="opens", rollup="24", new_since="1d")
+    assert sum(int(np.sum(column_of(rows, "bytes"))) for rows in table.rows(view, ())) == 5100
+
+
+@pytest.mark.parametrize("top", [1, 5, 12])
+def test_a_ranking_holds_little_more_than_the_rows_that_it_lists(top, monkeypatch):
+    own = [fact(1, f"10.0.{at // 200}.{at % 200}", "10.9.0.1", 1 + at % 7) for at in range(600)]
+    view = opened(Tables().add(own))
+
+    def listed(top):
+        found = breakdown.Breakdown(view, ["src"], Conditions(), "packets", top)
+        return found.count, [row for some in found.batches() for row in as_rows(some)]
+
+    count, whole = listed(None)
+    usual = table.rows
+
+    def in_small_chunks(*given, **options):
+        return (rows[at : at + 15] for rows in usual(*given, **options) for at in range(0, len(rows), 15))
+
+    monkeypatch.setattr(table, "rows", in_small_chunks)
+    monkeypatch.setattr(breakdown, "MAX_ROWS", 3 * top)
+    assert listed(top) == (count, whole[:top])
