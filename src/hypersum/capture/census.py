@@ -64,7 +64,7 @@ class HourCount(Struct, frozen=True, gc=False, omit_defaults=True):
     span: Span | None = None  # Releases before 0.10.0 recorded none, nor the next two.
     dropped: int = 0  # The packets that their records say were lost just before them.
     merged: int = 0  # The addressed ones over MAX_FRAME_BYTES, which offloading has made of several.
-    # What the table is checked against, as docs/formats.md defines it. Before 0.10.0 there were no prints.
+    # What the table is checked against, as docs/formats.md defines it. Before 0.11.0 there were no prints.
     opens: int = 0
     accepts: int = 0
     rows_print: int | None = None

@@ -1,4 +1,4 @@
-"""The services that releases 0.7.0 to 0.9.0 stored: an IP protocol and the lower of a packet's two ports.
+"""The services that releases 0.7.0 to 0.10.0 stored: an IP protocol and the lower of a packet's two ports.
 
 A service's number has the protocol above 17 bits for the port. Each is one more than its value, or 0 if the
 packet shows none. A link has two cells for a service: the last word of one is twice that number and it counts

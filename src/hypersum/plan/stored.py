@@ -113,7 +113,7 @@ class Piece(Struct, frozen=True, array_like=True, gc=False):
     leaves: tuple[LeafEntry, ...]
     carry: Ref | None = None  # What it starts from. If that is lost, the pieces before it give it again.
     skip: int = 0  # Its hours and leaves leave out the capture's packets before this one.
-    unused: tuple[LeafEntry, ...] = ()  # Where releases 0.7.0 to 0.9.0 had leaves of bytes and services.
+    unused: tuple[LeafEntry, ...] = ()  # Where releases 0.7.0 to 0.10.0 had leaves of bytes and services.
     holes: Holes = ()  # Its hours and leaves leave these out too.
     table: tuple[LeafEntry, ...] = ()  # Its leaves of the table. They have blobs of their own.
 

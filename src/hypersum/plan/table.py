@@ -16,7 +16,7 @@ from hypersum.plan.manifest import Manifest, Period, Totals
 from hypersum.plan.receipt import VOID, Receipt
 from hypersum.plan.snapshot import expected_totals, require_all_keys
 
-# What a question may need beyond the links. The matrices of releases 0.7.0 to 0.9.0 have the first two.
+# What a question may need beyond the links. The matrices of releases 0.7.0 to 0.10.0 have the first two.
 OLD_COLUMNS = "bytes", "services"
 NEW_COLUMNS = "taps", "opens", "accepts", "services by hour", "minutes", "quiet minutes"
 # Each word of `Table.without`, and what goes with it.
@@ -103,7 +103,7 @@ def stored_totals(periods: Mapping[int, Period], *, by_destination: bool = False
 def check(day: str, manifest: Manifest, receipts: Sequence[Receipt]) -> None:
     """Raise unless a table's manifest is whole, and holds just these receipts, less what was thinned away.
 
-    If one of them is older than release 0.10.0, only packets are compared.
+    If one of them is older than release 0.11.0, only packets are compared.
     """
     receipts = [receipt for receipt in receipts if receipt.hours]  # Most of a day of appends are void.
     expected = added(totals_by_tap(manifest.tap_names, receipts).values())
@@ -146,7 +146,7 @@ def lacking(manifest: Manifest) -> dict[str, str]:
         for column in THINNED[word]
     }
     if not table or table.after:
-        cause = f"a release before 0.10.0 counted {'some of ' * bool(table)}it"
+        cause = f"a release before 0.11.0 counted {'some of ' * bool(table)}it"
         found |= {column: f"{day} has no {column}, since {cause}: {_REBUILD}" for column in NEW_COLUMNS}
     return found
 

@@ -46,7 +46,7 @@ NAMES: dict[Minutes | None, tuple[str, ...]] = {
 }
 # The columns that come from each field of `analysis.reader.table.rows`.
 _GIVES = {"ports": _SERVICE, "service": _SERVICE[:2], "tap": ("tap",), "hour": ("hour",)}
-# A day is read by the first of these that it has. Releases before 0.10.0 kept services and hours apart.
+# A day is read by the first of these that it has. Releases before 0.11.0 kept services and hours apart.
 _FIELDS = ("ports", "tap", "hour"), ("ports", "tap"), ("service",), ("hour",), ()
 
 

@@ -13,7 +13,7 @@ from contextlib import ExitStack
 from hypersum.analysis.hunt.alerts import WEBHOOK, Channel, Disliked, Undelivered
 from hypersum.analysis.shared.threads import cancel_check, helpers
 
-# Releases before 0.10.0 kept the webhook's findings in another table.
+# Releases before 0.11.0 kept the webhook's findings in another table.
 SCHEMA = f"""
 BEGIN;
 CREATE TABLE IF NOT EXISTS unsent (turn INTEGER PRIMARY KEY AUTOINCREMENT, channel TEXT, finding BLOB);

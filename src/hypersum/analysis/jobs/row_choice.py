@@ -31,7 +31,7 @@ _Tap = Annotated[int, Meta(ge=1, le=MAX_TAP)]
 class RowChoice(Struct, frozen=True, array_like=True):
     """How one stored matrix is read."""
 
-    form: Form = "rows"  # What is read. `services` is the matrix of releases 0.7.0 to 0.9.0.
+    form: Form = "rows"  # What is read. `services` is the matrix of releases 0.7.0 to 0.10.0.
     columns: tuple[Column, ...] = COLUMNS  # Those that are needed. A scan of links has just one.
     service: Annotated[int, Meta(ge=0, lt=1 << 9 + PORT_BITS)] | None = None
     # The stored number of each tap that is taken, and its number in the answer. None takes all.
