@@ -103,7 +103,7 @@ def growing(spool: Path) -> Iterator[Callable[[], object]]:
     """
     ends = []
     with ExitStack() as stack:
-        for path in spool.iterdir():
+        for path in spool.glob("[!.]*"):
             file = stack.enter_context(path.open("a+b", buffering=0))
             at = file.seek(-4096, os.SEEK_END)
             ends.append((file, end := BytesIO(file.read())))
@@ -151,7 +151,7 @@ def main() -> None:
     with ExitStack() as stack:
         scratch = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         store = args.store or start_stand_ins(scratch, cores[args.cores :] or cores)
-        files = [stack.enter_context(path.open("ab")) for path in (folder / "tap01").iterdir()]
+        files = [stack.enter_context(path.open("ab")) for path in (folder / "tap01").glob("[!.]*")]
         os.sched_setaffinity(0, cores[: args.cores])
         figures = follow(folder / "tap01", store, scratch, args.packets)
     if args.store:

@@ -92,7 +92,7 @@ def send_appends(args: argparse.Namespace, store: Path, tap: int) -> None:
                         step()
         with (folder / "next-day.pcap").open("wb", buffering=0) as out:
             out.write(next_days_packet(network, files[-1]))
-            while len(list(folder.iterdir())) > 1:
+            while len(list(folder.glob("[!.]*"))) > 1:
                 step()
 
 

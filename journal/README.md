@@ -39,6 +39,7 @@ The testers, reviewers and developers that it names were language models.
 | [counts-times-and-names](counts-times-and-names.md) | Exported counts are signed, hours are whole times in UTC, and our own names give way to a user's. A reference cycle made a roll-up's memory grow |
 | [coverage](coverage.md) | The receipts decide what is called complete. Readers are told of each stretch that a tap's files don't cover, judged by the pace of the files beside it |
 | [full-spool](full-spool.md) | The recorder asks tcpdump for its count, and starts it again when no file has gained those packets. On a full disk the latest acknowledged file goes |
+| [positive-proof](positive-proof.md) | Claims are posted among the files, a stopped watcher's folders are listed in its place, and each of a tap's ledgers must sign a day off |
 | [cost-of-rules](cost-of-rules.md) | The rules that ended 0.6.0's losses add no cost to a close or a backlog that shows above the noise |
 | [crowds](crowds.md) | Uploads reach the coordinator in batches, with their pieces packed, so it takes a full day from 954 stand-in senders in a minute where it managed 22 files a second. Bundles cut a tiny file from 36 ms to 7 |
 | [doubtful-records](doubtful-records.md) | A record waits for the next header, and its own checksums settle a doubt. `build` takes about a fifth more CPU |

@@ -16,6 +16,7 @@ from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
 from hypersum.protocol.config import ClientConfig
 from hypersum.tap.disk import writers
+from hypersum.tap.disk.listing import POSTS
 from hypersum.work.pieces import first_carry
 
 
@@ -51,6 +52,11 @@ class NotingCluster:
 
     def sign_off(self, call, _):
         self.signed.append((call.tap, call.day))
+
+
+def entries_of(folder):
+    """Return what is in a spool, but for the watchers' own folder."""
+    return [path for path in folder.iterdir() if path.name != POSTS]
 
 
 def forbid(monkeypatch, folder):

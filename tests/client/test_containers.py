@@ -17,7 +17,7 @@ from hypersum.store.folder import CATALOG_FILE
 from hypersum.tap import sending, watch
 from hypersum.tap.disk.facts import IDLE_S
 from tests.client.commands import COMMAND, run, write
-from tests.client.spools import NotingCluster
+from tests.client.spools import NotingCluster, entries_of
 from tests.support.client.watcher import MONDAY, TUESDAY, pcap
 
 
@@ -155,7 +155,7 @@ def test_a_day_is_signed_off_once_the_same_spool_is_reached_through_another_proc
             if not cluster.sent:
                 write(spool / "east/a.pcap", pcap(MONDAY))
             watch_for(cluster, Path(f"/proc/{process.pid}", *spool.parts[3:]), *times_s)
-        assert not any((spool / "east").iterdir())
+        assert not entries_of(spool / "east")
     assert cluster.signed == [("east", MONDAY)]
 
 

@@ -1,13 +1,16 @@
 """Readers of a published day that has lost every copy of something which they can do without."""
 
+import json
 import re
+from contextlib import closing
 
 import pytest
 
 from hypersum.analysis.reader import measured
+from hypersum.client import health
 from hypersum.plan import pages
 from hypersum.protocol import api
-from tests.client.commands import json_lines, run
+from tests.client.commands import json_lines, run, wait_for
 from tests.support.client.live import Capture, Tap
 
 
@@ -73,3 +76,26 @@ def test_the_links_are_read_though_the_table_is_lost(tap):
         assert new.out == re.sub(r'_bytes":[0-9]+', '_bytes":null', old.out) != old.out
         refusal = run(*words, "--bytes", "--store", tap.store, code=1)
         assert "hypersum health" in refusal.err and not refusal.out
+
+
+@pytest.mark.parametrize("is_followed", [False, True])
+def test_a_file_that_the_cluster_has_lost_is_sent_again_before_it_is_removed(
+    start_cluster, tmp_path, past_day, is_followed
+):
+    tap = Tap(tmp_path / "east", cluster := start_cluster(1, audit_every_s=1), past_day)
+    tap.disks, captures = cluster.directory, [Capture(tap.noon_s + 100 * at, 300, seed=at) for at in range(2)]
+    with closing(tap.watcher), closing(tap):
+        tap.follow(captures[0], [150, 300] * is_followed)
+        tap.grow(captures[0].data())
+        tap.close()
+        tap.wait(steps=9)
+        lose(tap, tap.link.receipts(tap.day)[0].segment.owner)
+
+        def is_told():
+            return "a.pcap" in json.dumps([one.message for one in health.examine(lambda: tap.link)[0]])
+
+        wait_for(is_told, "the loss is found")
+        (tap.folder / "b.pcap").write_bytes(captures[1].data())
+        wait_for(lambda: tap.wait() or tap.names() == ["b.pcap"], "the removal")
+    tap.link.rebuild(tap.day, 60)
+    assert tap.cells() == captures[0].cells() + captures[1].cells()

@@ -21,7 +21,7 @@ from hypersum.tap.sender import Sender
 from hypersum.tap.sending import send
 from tests.client.commands import write
 from tests.client.fakes import fail
-from tests.client.spools import pretend_hidden_writers, pretend_nfs
+from tests.client.spools import entries_of, pretend_hidden_writers, pretend_nfs
 from tests.support.client import watcher as stepped
 from tests.support.client.live import Capture, tap  # noqa: F401
 from tests.support.client.lost_files import capture_at, signs_monday_off, spool  # noqa: F401
@@ -131,7 +131,7 @@ def test_a_sent_file_that_is_compressed_and_archived_holds_nothing(tmp_path, beg
     spool.restart()
     with spool.open("a.pcap.gz", gzip.compress(data)[:begun]):
         spool.wait()
-    for path in list(spool.folder.iterdir()):
+    for path in entries_of(spool.folder):
         path.unlink()
     spool.now_s += 12
     spool.wait(2 * IDLE_S)

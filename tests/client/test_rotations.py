@@ -101,7 +101,7 @@ def bring_to(spool, folder, first_s, last_s):
 
 
 def left_in_folders(spool):
-    return {str(path.relative_to(spool.folder)) for path in spool.folder.glob("*/*")}
+    return {str(path.relative_to(spool.folder)) for path in spool.folder.glob("[!.]*/*")}
 
 
 @pytest.mark.parametrize("threads", [1, 3])

@@ -22,6 +22,7 @@ from hypersum.tap.reports import Reports
 from hypersum.tap.sender import Sender
 from hypersum.tap.watch import Watcher
 from tests.client.commands import COMMAND, Traffic, cells_of, run, wait_for, write
+from tests.client.spools import entries_of
 from tests.site.archives import Site
 from tests.support.client.live import Capture, tap  # noqa: F401
 from tests.support.client.rotations import bring, covering, spool  # noqa: F401
@@ -30,7 +31,7 @@ FIRST, SECOND, NOON_S = "2026-11-01", "2026-11-02", 1_793_534_400
 
 
 def names(folder):
-    return sorted(path.name for path in folder.iterdir())
+    return sorted(path.name for path in entries_of(folder))
 
 
 @contextmanager
@@ -96,10 +97,10 @@ def test_only_the_home_archive_frees_a_taps_files(start_cluster, tmp_path):
     site.archive(FIRST, tmp_path / "an admin's copy")
     assert read_into("laptop") == ["a.pcap"]
     assert read_into("home") == []
-    assert site.call(api.CheckIn("east", (FIRST, SECOND))) == [FIRST, SECOND]
+    assert site.call(api.CheckIn("east", (FIRST, SECOND))).archived == [FIRST, SECOND]
     site.archive(SECOND, tmp_path / "new home", expire_here=True)
     site.call(api.NoteArchived(FIRST, site.call(api.ListVersions())[0].version.snapshot.manifest.digest, "x"))
-    assert site.call(api.CheckIn("east", (FIRST,))) == []
+    assert site.call(api.CheckIn("east", (FIRST,))).archived == []
 
 
 def test_a_day_does_not_expire_under_the_files_that_a_tap_keeps(start_cluster, tmp_path):
@@ -171,7 +172,7 @@ def test_the_oldest_files_give_way_loudly_and_leave_half_of_the_room(spool, monk
 
     def room(_):
         return usage._replace(
-            free=int(6.5 * size) - sum(path.stat().st_size for path in spool.folder.iterdir())
+            free=int(6.5 * size) - sum(path.stat().st_size for path in entries_of(spool.folder))
         )
 
     monkeypatch.setattr(shutil, "disk_usage", room)

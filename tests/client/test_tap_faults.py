@@ -20,6 +20,7 @@ from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.protocol import api
 from hypersum.tap.state import state_folder
 from tests.client.commands import COMMAND, cells_of, wait_for, write
+from tests.client.spools import entries_of
 from tests.support.client.live import Capture
 
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
@@ -110,7 +111,7 @@ class Site:
 
     def wait_until_removed(self):
         wait_for(self.is_all_sent, "the acknowledgement of every packet")
-        wait_for(lambda: len(list(self.spool.iterdir())) == 1, "the removal of every file but the latest")
+        wait_for(lambda: len(entries_of(self.spool)) == 1, "the removal of every file but the latest")
 
 
 @pytest.mark.slow

@@ -23,6 +23,7 @@ from hypersum.tap import removal
 from hypersum.tap.disk.facts import IDLE_S, day_at
 from hypersum.tap.disk.writers import is_being_written
 from tests.client.commands import COMMAND, Traffic, cells_of, run, wait_for, write
+from tests.client.spools import entries_of
 from tests.support.client.watcher import Tap
 
 PACKETS = 2400
@@ -76,7 +77,7 @@ def test_every_packet_counts_once_through_a_crash_and_an_outage(start_cluster, t
         tcpdump.send_signal(signal.SIGINT)
         assert f"{PACKETS} packets captured".encode() in tcpdump.communicate()[1]
         wait_for(
-            lambda: len({path.name.partition(".pcap")[0] for path in folder.iterdir()}) == 1, "the removals"
+            lambda: len({path.name.partition(".pcap")[0] for path in entries_of(folder)}) == 1, "the removals"
         )
         wait_for(
             lambda: sum(day.packets for day in client.call(api.GetStatus()).days) >= PACKETS, "the last file"
@@ -171,7 +172,7 @@ def test_packets_are_counted_while_their_file_is_open(start_cluster, tmp_path, w
 
     days = [day.day for day in client.call(api.GetStatus()).days]
     assert any(receipt.segment.parent for day in days for receipt in client.receipts(day))
-    assert run("send", folder, "--store", cluster.client_file).out.count("\n") == len(list(folder.iterdir()))
+    assert run("send", folder, "--store", cluster.client_file).out.count("\n") == len(entries_of(folder))
     assert sum(client.publish(day) and cells_of(cluster.client_file, day).total() for day in days) == 2000
 
 
@@ -198,7 +199,7 @@ def test_after_an_outage_a_day_is_signed_off_only_if_no_file_was_dropped(
 
     def talk(bursts):
         for _ in range(bursts):
-            before = {path: path.stat().st_size for path in tap.folder.iterdir()}
+            before = {path: path.stat().st_size for path in entries_of(tap.folder)}
             for _ in range(400):
                 port.sendto(bytes(1350), port.getsockname())
                 time.sleep(0.0005)

@@ -1,11 +1,15 @@
 """Watchers that feed two clusters from one spool never remove each other's unsent files."""
 
+import errno
 import shutil
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from hypersum.store import durable
+from hypersum.tap import posts, state
+from hypersum.tap.disk.listing import POSTS
 from hypersum.tap.run import take_over
 from hypersum.tap.sender import Sender
 from hypersum.tap.sending import send
@@ -177,3 +181,106 @@ def test_a_tap_of_the_same_name_that_never_shared_the_spool_keeps_nothing(sites,
     sites.rotate(1)
     sites.watchers.pop("second.toml").close()
     assert sites.rotate(2) == ["3.pcap"]
+
+
+@pytest.fixture
+def apart(sites, tmp_path, monkeypatch):
+    """Return a function that runs the second cluster's watcher, with a state folder of its own."""
+
+    def run(folder=None, **options):
+        with monkeypatch.context() as patch:
+            patch.setenv("XDG_STATE_HOME", str(tmp_path / "other-state"))
+            others, sites.watchers = sites.watchers, {}
+            sites.start(sites.second, "second.toml", folder, **options)
+            sites.rotate(0)
+            sites.watchers["second.toml"].close()
+            sites.watchers = others
+
+    return run
+
+
+@pytest.mark.parametrize("is_above", [False, True])
+def test_files_stay_for_a_watcher_with_another_state_folder_until_it_has_sent_them(sites, apart, is_above):
+    apart(sites.folder.parent if is_above else None)
+    assert sites.rotate(3) == ["1.pcap", "2.pcap", "3.pcap"] and any("second.toml" in n for n in sites.notes)
+    assert not send(Sender(sites), [sites.folder], remove_sent=True).failures and len(sites.names()) == 3
+    apart(sites.folder.parent if is_above else None)
+    assert sites.rotate(2) == ["4.pcap", "5.pcap"] and len(dict(sites.second.sent)) == 3
+
+
+def test_files_stay_for_the_archive_of_a_watcher_with_another_state_folder(sites, apart):
+    apart(remove_sent=True, until_archived=True)
+    sites.rotate(3)
+    apart(remove_sent=True, until_archived=True)
+    assert len(sites.rotate(0)) == 3 == len(dict(sites.second.sent))
+
+
+def test_another_state_folders_claim_is_taken_over_only_once_it_is_stale(sites, apart, monkeypatch):
+    apart()
+    take_over(Sender(sites), [sites.folder])
+    assert len(sites.rotate(3)) == 3
+    monkeypatch.setattr(posts, "STOPPED_S", 0)
+    take_over(Sender(sites), [sites.folder])
+    assert sites.rotate(0) == ["3.pcap"]
+
+
+def test_a_claim_that_cannot_be_read_keeps_every_file(sites):
+    (claim := sites.folder / POSTS / "somebody-7.claim").write_bytes(b"{")
+    assert len(sites.rotate(3)) == 3 and any(f"{claim} is damaged" in note for note in sites.notes)
+    claim.unlink()
+    assert sites.rotate(0) == ["3.pcap"]
+
+
+def test_a_proof_needs_no_new_file_or_block(sites, apart):
+    apart()
+    sites.rotate(1)
+    apart()
+    before = [(path.stat().st_ino, path.stat().st_size // 4096) for path in sites.folder.glob("*/*.sent")]
+    sites.rotate(3)
+    apart()
+    assert before == [
+        (path.stat().st_ino, path.stat().st_size // 4096) for path in sites.folder.glob("*/*.sent")
+    ]
+    assert before and sites.rotate(0) == ["4.pcap"]
+
+
+@pytest.fixture
+def unposted(monkeypatch):
+    """As for a watcher that may only read its folders, so that its claim is in the state folder alone."""
+    monkeypatch.setattr(posts.Poster, "keep_up", lambda *_: None)
+
+
+@pytest.mark.usefixtures("unposted")
+@pytest.mark.parametrize("change", ["a new host name", "a link"])
+def test_a_claim_stands_throughout_its_watchers_restart(sites, tmp_path, monkeypatch, change):
+    def fail(*_):
+        raise OSError(errno.EIO, "it never got that far")
+
+    (folder := tmp_path / "links").mkdir()
+    (folder / "east").symlink_to(sites.folder)
+    sites.start(sites.second, "second.toml", folder := folder if change == "a link" else None)
+    sites.rotate(0)
+    sites.watchers.pop("second.toml").close()
+    with monkeypatch.context() as patch:
+        if change == "a new host name":
+            patch.setattr(state, "host_digest", lambda: "new")
+            patch.setattr(durable, "writing", fail)
+        sites.start(sites.second, "second.toml", folder)
+        sites.watchers.pop("second.toml").close()
+    assert len(sites.rotate(3)) == 3
+
+
+@pytest.mark.usefixtures("unposted")
+def test_a_watcher_of_another_folder_at_the_same_path_ends_no_claim(sites, tmp_path, monkeypatch):
+    sites.start(sites.second, "second.toml")
+    sites.watchers.pop("second.toml").close()
+    sites.folder.rename(tmp_path / "aside")
+    sites.folder.mkdir()  # As another container has it.
+    with monkeypatch.context() as patch:
+        patch.setattr(state, "host_digest", lambda: "west")
+        sites.start(sites.second, "second.toml", tap="west")
+    sites.watchers.pop("second.toml").close()
+    sites.folder.rename(tmp_path / "west")
+    (tmp_path / "aside").rename(sites.folder)
+    assert sum(cluster != state.cluster_of(sites.config) for cluster, *_ in state.claims()) == 2
+    assert len(sites.rotate(3)) == 3

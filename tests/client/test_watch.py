@@ -1,6 +1,7 @@
 """The watcher's decisions, a step at a time, on a clock that the test turns."""
 
 import gzip
+import shutil
 import threading
 
 import pytest
@@ -141,7 +142,7 @@ def test_a_watcher_that_cannot_keep_notes_still_works(tap, tmp_path, monkeypatch
 
 
 def test_a_folder_that_goes_missing_is_waited_for(tap):  # noqa: F811
-    tap.folder.rmdir()
+    shutil.rmtree(tap.folder)
     tap.wait()
     tap.add("a.pcap", pcap(TUESDAY))
     tap.wait()

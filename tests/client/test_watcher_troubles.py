@@ -6,6 +6,7 @@ import errno
 import fcntl
 import os
 import pty
+import shutil
 import sqlite3
 import subprocess
 import time
@@ -22,6 +23,7 @@ from hypersum.tap.disk.facts import IDLE_S
 from hypersum.tap.sender import Sender
 from hypersum.tap.sending import send
 from tests.client.commands import COMMAND, wait_for, write
+from tests.client.spools import entries_of
 from tests.support.client.live import Capture
 from tests.support.client.watcher import MONDAY, TUESDAY, WEDNESDAY, Tap, at_dawn, pcap, tap  # noqa: F401
 
@@ -124,7 +126,7 @@ def test_a_missing_folder_is_named_once_and_holds_only_the_sign_offs(tap):
     sender = Sender(tap, on_note=(notes := []).append)
     tap.watcher.close()
     tap.watcher = watch.Watcher(sender, [tap.folder, west], remove_sent=True, clock=lambda: tap.now_s)
-    west.rmdir()
+    shutil.rmtree(west)
     assert not two_days_are_sent_and_one_signed_off(tap)
     assert (len(tap.sent), tap.names(), tap.signed) == (2, ["b.pcap"], [])
     assert sum(str(west) in note for note in notes) == 1
@@ -161,7 +163,7 @@ def test_a_watcher_goes_on_when_nothing_reads_its_terminal(cluster, past_day, tm
     words = ["send", "--watch", "--remove-sent", spool, "--store", cluster.client_file]
     watcher = subprocess.Popen([*COMMAND, *words], stdout=writing, stderr=subprocess.DEVNULL)
     try:
-        wait_for(lambda: len(list(spool.iterdir())) == 1, "the removal of all but the latest")
+        wait_for(lambda: len(entries_of(spool)) == 1, "the removal of all but the latest")
     finally:
         watcher.kill()
         watcher.wait()
@@ -254,6 +256,7 @@ def test_a_volume_that_shows_the_hosts_empty_folder_holds_the_days_of_its_disk(t
     tap.wait(1000)
     assert tap.signed == []
     (disk / "b.pcap.part").rename(disk / "b.pcap")
+    shutil.rmtree(tap.folder)
     disk.replace(tap.folder)
     tap.wait()
     tap.wait(1000)

@@ -75,6 +75,10 @@ def test_every_call_refuses_an_unknown_field_at_any_depth(ask):
         "archive": "x",
         "files": [],
         "done": "thin",
+        "ledger": "x",
+        "id": "x",
+        "number": 0,
+        "part": {"puts": {}},
     }
     calls = {kind for kind in coordinator.CALLS if kind in api.CALLS} | {
         api.Reserve,

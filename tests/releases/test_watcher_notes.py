@@ -1,6 +1,7 @@
 """The notes that each release's watcher really wrote are taken over, once: see `watcher_notes.py`."""
 
 import json
+import shutil
 import sqlite3
 import tarfile
 from base64 import b64decode
@@ -12,6 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.tap.disk.facts import IDLE_S, digest_of
+from hypersum.tap.disk.listing import POSTS
 from hypersum.tap.run import take_over
 from hypersum.tap.sender import Sender
 from hypersum.tap.sending import send
@@ -29,6 +31,7 @@ WITH_DEBTS = ["0.6.0", "0.7.0", "0.8.0", "0.9.0"]
 def tap(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "before"))
     (tap := Tap(tmp_path / "east")).watcher.close()
+    shutil.rmtree(tap.folder / POSTS)
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
     tap.add("a.pcap", SENT)
     tap.add("c.pcap", LEFT)
@@ -201,3 +204,13 @@ def test_files_stay_for_another_clusters_watcher_that_has_not_been_upgraded(tap,
         tap.config = remover
     signs_off(tap, remove_sent=True)
     assert len(tap.names()) == 1
+
+
+def test_old_notes_are_not_taken_again_after_damage_to_the_ledger(tap):
+    unpack("0.9.0", tap)
+    tap.add("found.pcap", LOST)
+    assert signs_off(tap)
+    tap.watcher.close()
+    (tap.folder / "found.pcap").unlink()
+    damage(*state_folder().glob("ledger-*.sqlite"), 100)
+    assert signs_off(tap)

@@ -174,7 +174,7 @@ def send(
     ] = False,
     until_archived: UntilArchived = False,
     take_over: Annotated[
-        bool, typer.Option("--take-over", help="Keep no more files for other clusters' stopped watchers.")
+        bool, typer.Option("--take-over", help="Keep no files, and hold no days, for stopped watchers.")
     ] = False,
     separate: Separate = False,
     jobs: Annotated[int, typer.Option(min=1, max=256, help="The most files to send at once.")] = 8,

@@ -76,11 +76,20 @@ def _parse_silence(text: str) -> int:
     return seconds
 
 
-def retire_taps(names: Taps, store: Store) -> None:
+def retire_taps(
+    names: Taps,
+    store: Store,
+    ledger: Annotated[
+        str | None, typer.Option(metavar="ID", help="Stop waiting only for this ledger's watchers.")
+    ] = None,
+) -> None:
     """Stop waiting for taps. What they have sent stays, and they can still send."""
     from hypersum.protocol import api
 
-    connect(store).call(api.SetTap(names[0], listed=False, others=tuple(names[1:])))
+    if ledger is None:
+        return connect(store).call(api.SetTap(names[0], listed=False, others=tuple(names[1:])))
+    for name in names:
+        connect(store).call(api.RetireWatcher(name, ledger))
 
 
 def list_taps(store: Store, as_json: Json = False) -> None:
@@ -96,6 +105,14 @@ def list_taps(store: Store, as_json: Json = False) -> None:
     ]
     print_table(["tap", "listed", "last heard", "silence (s)", "writers", "mirror"], rows)
     print_watchers(taps)
+    if ledgers := [
+        (tap.name, one.id, one.host, ", ".join(tap.days_waiting_for(one)) or None)
+        for tap in taps
+        for one in tap.signers
+        if tap.signers[1:] or tap.partly_signed
+    ]:
+        print()
+        print_table(["tap", "ledger", "host", "days that wait for it"], ledgers)
 
 
 def print_watchers(taps: "list[Tap]") -> None:

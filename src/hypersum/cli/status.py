@@ -61,6 +61,10 @@ def status(
         elif cluster:
             _print_nodes(cluster)
             _print_days(cluster.days)
+            if any(one.unsigned_taps for one in cluster.days) or any(
+                one.unsigned_taps for one in cluster.closes
+            ):
+                _print_ledgers(store, cluster, None)
         else:
             print_table(["day", "version", "packets"], map(msgspec.structs.astuple, source.days()))
         if not as_json:
@@ -93,6 +97,8 @@ def status(
         print(printable(caveat.text))
     if state:
         _print_waits(state)
+        if cluster and state.unsigned_taps:
+            _print_ledgers(store, cluster, day)
         _print_first_close(state)
 
 
@@ -177,6 +183,17 @@ def _print_waits(day: "DayStatus") -> None:
         print(printable(f"{day.day} is waiting: {day.waiting_for}"))
     if day.unsigned_taps and day.published < day.receipts:
         print(printable(f"{day.day} is not signed off by {', '.join(day.unsigned_taps)}"))
+
+
+def _print_ledgers(store: Path, cluster: "ClusterStatus", day: str | None) -> None:
+    """Name the watchers that a day waits for, though others of their tap have signed it off."""
+    from hypersum.client.health import awaited_text
+    from hypersum.protocol import api
+
+    for tap in () if cluster.halted else connect(store).call(api.ListTaps()):
+        for signer in tap.signers:
+            if any(day in (None, one) for one in tap.days_waiting_for(signer)):
+                print(printable(awaited_text(tap, signer)))
 
 
 def _print_progress(report: "Progress", windows: bool) -> None:

@@ -181,11 +181,11 @@ class Cluster(Reader):
         options = timeout_s, lambda _: None, lambda _: None, separate
         return Upload(self._transport, self.call, self._usual, self._patience_s, *options)
 
-    def sign_off(self, call: api.SignOff, timeout_s: float) -> None:
+    def sign_off(self, call: api.SignOff, timeout_s: float) -> list[str] | None:
         """The node that has just acknowledged a file is connected, and knows who coordinates."""
         via = list(filter(None, [self._transport.link.ended_at]))
         call = msgspec.structs.replace(call, sender=self._transport.link.marks.sign_off(call.tap))
-        self.call(call, busy_s=timeout_s, via=via, final_errors=() if timeout_s else (Busy,))
+        return self.call(call, busy_s=timeout_s, via=via, final_errors=() if timeout_s else (Busy,))
 
     def publish(self, day: str, timeout_s: float = PUBLISH_PATIENCE_S) -> api.DayStatus:
         """Return once a publication that covers every capture acknowledged so far is readable."""

@@ -1,6 +1,7 @@
 """Judges a cluster from its status, with the exit codes that monitoring systems expect."""
 
 import math
+import shlex
 import time
 from collections.abc import Callable, Iterator, Sequence
 from enum import IntEnum
@@ -23,6 +24,7 @@ FILLING_SHARE = 0.85
 CERTIFICATE_WARNING_DAYS = 21
 CERTIFICATE_CRITICAL_DAYS = 3
 TOKEN_WARNING_S = 7 * 86400
+STOPPED_WATCHER_S = 90  # It has missed two reports.
 GAVE_WAY_S = 86400  # For so long after a watcher has removed a file that it was to keep.
 NAMES_SHOWN = 5
 POLL_S = 1.0
@@ -151,6 +153,13 @@ def judge(status: api.ClusterStatus, taps: Sequence[api.Tap], now_s: float) -> l
     return sorted(reasons, key=lambda reason: -reason.level)
 
 
+def awaited_text(tap: api.Tap, signer: api.Signer) -> str:
+    """Say which ledger a tap's sign-offs wait for, and what ends that."""
+    retire = shlex.join(["hypersum", "tap", "retire", tap.name, "--ledger", signer.id])
+    remedy = f"If that has ended for good, run `{retire}`"
+    return f"{tap.name}'s sign-off waits for its watcher on {signer.host}. {remedy}"
+
+
 def _watchers(taps: Sequence[api.Tap], now_s: float) -> Iterator[Reason]:
     watchers = [(tap.name, one) for tap in taps if tap.listed for one in tap.watchers]
     ends = ((name, one.token_expires_s) for name, one in watchers)
@@ -162,6 +171,10 @@ def _watchers(taps: Sequence[api.Tap], now_s: float) -> Iterator[Reason]:
             f"{_some(names)} had no room to keep files until they were archived: run `archive`, or add room"
         )
         yield Reason(Severity.WARNING, "full-spool", message)
+    for tap in (tap for tap in taps if tap.listed and tap.partly_signed):
+        heard = {w.signer.id for w in tap.watchers if w.signer and now_s - w.heard_s < STOPPED_WATCHER_S}
+        for one in (one for one in tap.signers if tap.days_waiting_for(one) and one.id not in heard):
+            yield Reason(Severity.WARNING, "silent-tap", awaited_text(tap, one))
     if names := sorted({name for name, one in watchers if one.is_full}):
         message = (
             f"the disk of {_some(names)} is full, so packets are lost: see the watcher's log, or add room"

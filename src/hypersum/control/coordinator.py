@@ -21,6 +21,7 @@ from hypersum.control.calls.delete_and_salvage import Losses
 from hypersum.control.calls.expired_files import ExpiredFiles
 from hypersum.control.calls.readers import Readers, Steps, each
 from hypersum.control.calls.retracting import Retracting
+from hypersum.control.calls.signers import Signers
 from hypersum.control.nodes.heartbeat import Heartbeats
 from hypersum.control.restore.backing_up import Backups
 from hypersum.control.restore.calls import Restoring
@@ -90,7 +91,7 @@ CALLS: tuple[type[api.Call[Any]], ...] = (
     *(api.Backup, api.Drain, api.Delete, api.Salvage, api.Discard, api.RevokeMachine, api.RequireMatrix),
     *(api.ListVersions, api.Expire, api.HoldBlobs, api.TakeBack, api.TakeCaveats, api.GetHome, api.SetHome),
     *(api.TakeTaps, api.NoteRun, api.NoteArchived, api.CheckIn, api.ListExpired, api.NoteAged),
-    *(api.ReadBackup, api.SendBackup, api.Retract, api.ListRetracted),
+    *(api.ReadBackup, api.SendBackup, api.Retract, api.ListRetracted, api.RetireWatcher),
 )
 
 
@@ -139,6 +140,7 @@ class Coordinator:
         self._decisions, self._holders = decisions, JournalHolders(term, journal.notes)
         self.readers = readers = Readers()
         self._days = days = Days(term, index, self.rounds, self.tabler, doubts, self.janitor.room, readers)
+        self._signers = signers = Signers(term, index, days)
         retracting = Retracting(term, index, self.rounds, self.janitor.room)
         losses = Losses(term.state, index, self.rounds, self.tabler, self.janitor.redundancy)
         self._archiving = archiving = Archiving(
@@ -181,7 +183,8 @@ class Coordinator:
             api.SendBackup: self._restoring.take_part,
             api.Restore: self._restore,
             api.SignOff: self._sign_off,
-            api.WithdrawSignOff: days.withdraw_sign_off,
+            api.WithdrawSignOff: signers.withdraw,
+            api.RetireWatcher: signers.retire,
             api.ListDays: partial(self._in_steps, days.list_days),
             api.GetDay: days.get_day,
             api.FindManifest: days.find_manifest,
@@ -208,7 +211,7 @@ class Coordinator:
             api.TakeTaps: archiving.take_taps,
             api.NoteRun: archiving.note_run,
             api.NoteArchived: archiving.note_archived,
-            api.CheckIn: partial(admin.check_in, archiving.may_free),
+            api.CheckIn: partial(admin.check_in, archiving.may_free, signers),
             api.RequireMatrix: archiving.require_matrix,
             api.Drain: self._drain,
             api.Delete: partial(archiving.delete, losses.delete),
@@ -379,11 +382,11 @@ class Coordinator:
             self.term.appended_s = monotonic()
         self.rounds.wake.set()
 
-    async def _sign_off(self, call: api.SignOff) -> None:
+    async def _sign_off(self, call: api.SignOff) -> list[str] | None:
         if self.term.leases.holds_up(call):
             raise Busy(f"an upload from {call.tap} is still under way")
         self._admin.heard(call.tap)
-        self._days.sign_off(call)
+        return self._signers.sign_off(call)
 
     async def _in_steps(self, steps: Callable[[Any], Steps[T]], call: api.Call[T]) -> T:
         return await self.readers.run(type(call), steps(call))

@@ -21,6 +21,7 @@ KEPT_MARKS = 1000  # The latest. A file needs its mark only until it is closed a
 # The book's tables, beside its files.
 FILES, DAYS, LIVES, MARKS, DISKS, NOTES = "files", "days", "lives", "marks", "disks", "notes"
 REOPENED = "reopened"  # The note of the day on which a closed file was last seen to grow.
+IMPORTED = "imported by "  # And a watcher: the note that it has taken the holds of earlier releases' notes.
 UNREAD = "unread"  # The note of the last day that records may have held which can't be read any more.
 
 
@@ -40,6 +41,7 @@ class Book:
         self._leaving: dict[Key, File] = {}  # During a scan, those that are no longer as they were,
         self._inodes: dict[int, File] = {}  # and the same by inode.
         self._turn, self._may_be_paid = 0, False
+        self.edition = 0  # It grows whenever an acknowledged file's record changes.
 
     def put(self, table: str, key: Any, value: Any, *, is_urgent: bool = True) -> None:
         """Change a row. None removes it."""
@@ -68,6 +70,7 @@ class Book:
             self.tables[table][key] = value
         if table != FILES:
             return
+        self.edition += any(one and one.state is State.ACKNOWLEDGED for one in (old, value))
         if old:
             self.away.pop(key, None)
             self._removed.pop(key, None)
@@ -138,12 +141,12 @@ class Book:
         """Note a content that is new here. It takes the place of the records that it continues."""
         known = [*self.alike(file), *filter(None, [self.files.get(file.key)])]
         begun = min((one.begun for one in known if file.sight.first_us), default=(turn, file.seen_s))
-        file, is_growth = replace(file, begun=begun, is_all_new=file.past is Past.EMPTIED), False
+        file, is_growth = replace(file, begun=begun, is_all_new=True), False
         if (before := self._inodes.get(file.stamp.inode)) and file.stamp.size >= before.stamp.size:
             if file.past is Past.EMPTIED:  # It isn't new after all.
                 file = replace(file, past=before.past)
             has_grown = before.stamp.size < file.stamp.size and before.sight.head and file.is_alike(before)
-            is_all_new = before.is_all_new and before.is_open and file.is_alike(before)
+            is_all_new = (before.is_all_new or not before.is_open) and file.is_alike(before)
             file = replace(file, is_all_new=is_all_new or before.stamp.size < file.stamp.size)
             if has_grown and before.was_seen_closed:
                 self.put(NOTES, REOPENED, day_at(file.seen_s))
@@ -184,7 +187,7 @@ class Book:
         same = [
             one for one in self._alike.get(_kind_of(file), {}).values() if one.stamp.inode == file.stamp.inode
         ]
-        same = [one for one in same if one.is_alike(file)]
+        same = [one for one in same if one.is_alike(file) and file.sight.first_us]
         for earlier in (*replaced, *(one for one in same if one.state is State.LOST and one.is_open)):
             file = replace(file, begun=earlier.begun, refusal=earlier.refusal)
             self._drop(earlier)
@@ -246,8 +249,12 @@ class Book:
             return
         for lost in [file for file in self.away.values() if file.state is State.LOST]:
             others = self._alike[lost.sight.first_us] if lost.sight.first_us else self.files
-            if any(one.state in SETTLED and one.pays_for(lost) for one in others.values()):
-                self.put(FILES, lost.key, None)
+            if payers := [one for one in others.values() if one.state in SETTLED and one.pays_for(lost)]:
+                # One that was sent from where it still lies keeps a record, since sign-offs look there.
+                stays = lost.is_left and not lost.refusal and any(one.stamp == lost.stamp for one in payers)
+                self.put(
+                    FILES, lost.key, replace(lost, state=State.ACKNOWLEDGED, is_left=False) if stays else None
+                )
         for key in list(islice(self._removed, max(0, len(self._removed) - KEPT_REMOVED))):
             self.put(FILES, key, None, is_urgent=False)
         self._may_be_paid = False

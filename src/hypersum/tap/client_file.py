@@ -31,15 +31,16 @@ def watch(
     while True:
         watcher = start(sender)
         # The operator has moved this very watcher to another cluster, so it owes the old one nothing.
-        if before and before.watcher != watcher.presence.watcher:
+        if before and before.presence.watcher != watcher.presence.watcher:
             with suppress(OSError):
-                state.withdraw(before.cluster, before.watcher)
+                state.withdraw(before.cluster, before.presence.watcher)
+                before.poster.take_down()
         try:
             watcher.run(greeting, is_replaced)
         except Denied:
             if not is_replaced():
                 raise
-        before, greeting = watcher.presence, f"{client_file} has been replaced, and the new one is in use"
+        before, greeting = watcher, f"{client_file} has been replaced, and the new one is in use"
 
 
 def _content(path: Path) -> bytes:

@@ -60,6 +60,13 @@ def note_days(book: Book, file: File | None, ack: Ack, *, anew: Container[str], 
             book.put(DAYS, day, False)
 
 
+def note_by_hand(book: Book, file: File, ack: Ack) -> None:
+    """Note a file that `send` has sent. That may refill a deleted day, but gives a watcher no new one."""
+    for day in ack.days:
+        if day in book.tables[DAYS] and _note_file(book, day, file, ack, ack.packets) and ack.lives.get(day):
+            book.put(DAYS, day, False)
+
+
 def _note_file(book: Book, day: str, file: File | None, ack: Ack, length: int) -> bool:
     """Return whether it is news to the day's present life.
 
@@ -81,6 +88,8 @@ def _note_file(book: Book, day: str, file: File | None, ack: Ack, length: int) -
     own = files.pop(earlier, None) or Held(0, life, NO_TIME)
     own = own._replace(first_us=(file.span_with(ack)[0] if file else 0) or own.first_us)
     if ack.packets < own.packets or life < own.life:
+        if life == own.life and length > own.length:  # A shorter copy may be the longest that this day has.
+            book.put(LIVES, (day, ack.head), files | {earlier: own._replace(length=length)})
         return False
     held = own.made_up_for() if life > own.life else own
     if life and not held.resent and own.first_us != NO_TIME:
@@ -101,7 +110,7 @@ def _take_corrected(book: Book, day: str, first_us: int, ack: Ack) -> Held | Non
     return None
 
 
-def sign_off_call(book: Book, day: str) -> api.SignOff:
+def sign_off_call(book: Book, day: str, ledger: str = "") -> api.SignOff:
     """Return the call that says what the book vouches for. The cluster counts the files that it lacks."""
     files = {
         name: held for key, row in book.tables[LIVES].items() if key[0] == day for name, held in row.items()
@@ -118,6 +127,7 @@ def sign_off_call(book: Book, day: str) -> api.SignOff:
         resent=sum(held.own_resent for held in files.values()),
         resent_packets=sum(held.own_packets for held in files.values()),
         resent_digest=digest or None,
+        ledger=ledger,
     )
 
 

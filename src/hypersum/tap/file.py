@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from hypersum.errors import InvariantError
 from hypersum.plan.receipt import Ack, Parent
-from hypersum.tap.disk.facts import AHEAD_S, IDENTITY_DIGITS, Sight, Stamp, day_at, may_be_one
+from hypersum.tap.disk.facts import AHEAD_S, IDENTITY_DIGITS, ROOM_BYTES, Sight, Stamp, day_at, may_be_one
 from hypersum.tap.disk.listing import uncompressed_name
 from hypersum.tap.disk.writers import Past
 
@@ -96,7 +96,7 @@ class File(Struct, frozen=True, omit_defaults=True):
     is_guessed: bool = False  # Linux won't say, so `is_open` means that its folder has no newer file.
     was_seen_closed: bool = False  # It still had this stamp after Linux had said that it had no writer.
     past: Past = Past.UNKNOWN
-    is_all_new: bool = False  # It began empty or has grown, so it doesn't end with an older capture's bytes.
+    is_all_new: bool = False  # It wasn't seen to be written over another capture, or has outgrown that.
     seen_s: float = 0  # When this process first found this content.
     begun: tuple[int, float] = (0, 0)  # The turn and time at which its capture was first seen, in any file.
     retry_s: float = 0  # It is neither sent nor removed before then.
@@ -111,6 +111,7 @@ class File(Struct, frozen=True, omit_defaults=True):
     last_day: str = ""  # The last that a lost file may have packets of.
     is_left: bool = False  # It is lost only in that no watcher has its folder.
     is_unfinished: bool = False  # It is lost only in that it was half copied or unreadable when last seen.
+    is_broken_off: bool = False  # That copy was closed. The operator is told to complete or remove it.
 
     def to(self, state: State, **changes: Any) -> "File":
         """Return the record in another state. Raises InvariantError for a step that doesn't exist."""
@@ -178,14 +179,15 @@ class File(Struct, frozen=True, omit_defaults=True):
         if own.has_room and self.stamp.modified_ns < other.stamp.modified_ns:
             return False
         if own.length and theirs.length:
-            return own.length >= theirs.length
+            return own.length >= theirs.length - theirs.zeros * theirs.has_room
         return self.stamp.size >= other.stamp.size if own.codec == theirs.codec else self.is_dated_as(other)
 
     def continues(self, earlier: "File") -> bool:
         """Whether it is the same file, grown or renamed, so that it is owed in the earlier record's place."""
         # An open file may give back reserved zeros, or the rest of what it was written over.
         was, lost_bytes = earlier.sight, earlier.stamp.size - self.stamp.size
-        were_spare = was.has_room or lost_bytes <= was.zeros or not earlier.is_all_new
+        is_unmeasured = was.has_room and was.zeros == ROOM_BYTES  # Release 0.10.0 counted no more.
+        were_spare = is_unmeasured or lost_bytes <= was.zeros or not earlier.is_all_new
         may_shrink = (
             were_spare and earlier.is_open and earlier.state is not State.LOST and self.is_alike(earlier)
         )
@@ -201,7 +203,10 @@ class File(Struct, frozen=True, omit_defaults=True):
             # Only its name can show the corrected file. A ring's next of that name begins after it.
             is_new = refusal and (self.settled_turn > refusal.turn or self.state is State.ACKNOWLEDGED)
             is_early = own.first_us * 1000 <= lost.stamp.modified_ns
-            return bool(refusal and is_new and is_early and _plain(self.path) == _plain(refusal.name))
+            is_short = lost.is_unfinished and self.stamp.size < lost.stamp.size and not own.codec
+            return bool(
+                refusal and is_new and is_early and not is_short and _plain(self.path) == _plain(refusal.name)
+            )
         if self.covers(lost):
             return True
         if refusal:  # A corrected file may be shorter. An equal first packet may be only a filler.

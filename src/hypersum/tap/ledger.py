@@ -5,6 +5,7 @@ new. Each use is one short transaction with a rollback journal, so the file may 
 
 No failure stops the sending, since on a full disk that is what makes room. But a ledger that can't be read
 may hold a day, so nothing is signed off meanwhile. What holds sign-offs has a second copy, in case of damage.
+SQLite notices little of that, so each row has a checksum, and a start looks for holds that have gone missing.
 """
 
 import os
@@ -12,17 +13,18 @@ import random
 import sqlite3
 import time
 from base64 import b64decode
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import closing, suppress
 from functools import lru_cache
 from pathlib import Path
 from typing import Any
 
 import msgspec
+from xxhash import xxh3_64_hexdigest
 
 from hypersum import paths
 from hypersum.store import durable
-from hypersum.tap.book import DAYS, DISKS, FILES, LIVES, MARKS, NOTES, UNREAD, Book
+from hypersum.tap.book import DAYS, DISKS, FILES, IMPORTED, LIVES, MARKS, NOTES, UNREAD, Book
 from hypersum.tap.days import Held
 from hypersum.tap.disk.facts import Stamp, digest_of
 from hypersum.tap.file import File, Key, Mark
@@ -69,11 +71,27 @@ def _decode(table: Any, key: Any, value: Any) -> Row:
         raise ValueError("a row is damaged") from error
 
 
+def _checksum(table: str, key: bytes, value: bytes) -> bytes:
+    return xxh3_64_hexdigest(b"\n".join((table.encode(), key, value))).encode()
+
+
+def _checked(table: Any, key: Any, value: Any) -> tuple[Row, bool]:
+    """Return a stored row, and whether it is known to be sound. Those of release 0.10.0 have no checksum."""
+    if not isinstance(value, bytes):
+        return _decode(table, key, value), value is None
+    data, _, checksum = value.partition(b"\n")
+    row = _decode(table, key, data)
+    if checksum and not (isinstance(key, bytes) and checksum == _checksum(table, key, data)):
+        raise ValueError("a row is damaged")
+    return row, bool(checksum)
+
+
 def holds_of(book: Book) -> list[Row]:
     """Return the rows that hold sign-offs."""
     rows: list[Row] = [(FILES, file.key, file) for file in (*book.busy.values(), *book.away.values())]
     rows += ((DISKS, *row) for row in book.tables[DISKS].items())
-    return rows + [(NOTES, UNREAD, day) for day in filter(None, [book.tables[NOTES].get(UNREAD)])]
+    notes = book.tables[NOTES].items()
+    return rows + [(NOTES, key, value) for key, value in notes if key == UNREAD or key.startswith(IMPORTED)]
 
 
 def read_holds(path: Path) -> list[Row]:
@@ -168,10 +186,23 @@ class Ledger:
     def _read(self, db: sqlite3.Connection) -> None:
         if (found := db.execute("PRAGMA user_version").fetchone()[0]) != self._id:
             self._start_afresh(found)
-        news = "SELECT * FROM rows WHERE serial > ? ORDER BY serial"
-        for serial, *row in db.execute(news, [self._serial]) if found else ():
-            self.book.load(*_decode(*row))
+        news, is_first, sound = "SELECT * FROM rows WHERE serial > ? ORDER BY serial", not self._serial, set()
+        for serial, *stored in db.execute(news, [self._serial]) if found else ():
+            row, is_sound = _checked(*stored)
+            self.book.load(*row)
             self._serial, self._copied = serial, None
+            if is_first and is_sound:
+                sound.add(row[:2])
+        if is_first and found and self._today:
+            self._take_missing_holds(sound)
+
+    def _take_missing_holds(self, sound: Container[tuple[str, Any]]) -> None:
+        """The copy is written before the file is unlocked. After a crash it may lack only the last change."""
+        known = _gists(holds_of(self.book))
+        with suppress(OSError, ValueError):
+            for row in read_holds(self.path):
+                if row[:2] not in sound and not _gists([row]) <= known:
+                    self.book.put(*row)
 
     def _start_afresh(self, found: int) -> None:
         """The file is new, so it lacks all that this process has read or written."""
@@ -182,12 +213,13 @@ class Ledger:
     def _changed_rows(self) -> Iterator[tuple[str, bytes, bytes | None]]:
         for table, key in self.book.changes:
             value = self.book.tables[table].get(key)
-            yield table, _encode(key), None if value is None else _encode(value)
+            name, data = _encode(key), _encode(value)
+            yield table, name, None if value is None else data + b"\n" + _checksum(table, name, data)
 
     def _copy_holds(self) -> None:
         """One that can't be kept current is removed, since it would be believed."""
         rows, copy = holds_of(self.book), self.path.with_suffix(".holds")
-        gist = {(key, value) if name != FILES else _gist(value) for name, key, value in rows}
+        gist = _gists(rows)
         try:
             if gist != self._copied:
                 with durable.writing(copy, 0o600) as file:
@@ -224,7 +256,12 @@ class Ledger:
         return "files are sent again"
 
 
+def _gists(rows: Iterable[Row]) -> set[object]:
+    return {(key, value) if name != FILES else _gist(value) for name, key, value in rows}
+
+
 def _gist(file: File) -> object:
     """All that the second copy needs of a record, which is not each length of an open file."""
     size = None if file.is_open else file.stamp
-    return file.stamp.inode, size, file.sight.head, file.watcher, file.last_day, file.refusal
+    days = file.first_day, file.last_day
+    return file.stamp.inode, size, file.sight.head, file.watcher, days, file.refusal, file.is_broken_off

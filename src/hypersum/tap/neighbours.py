@@ -1,12 +1,11 @@
 """What other ledgers and watchers on this host mean for a tap.
 
 A lost file belongs to its tap, and all the tap's watchers share one ledger, so most need nothing from here.
-What remains is a folder whose tap or cluster has changed, a watcher that has stopped, and a folder that feeds
-two clusters. Another watcher's folder may hang, so it is only ever looked at from another thread.
+What remains is a folder whose tap or cluster has changed, and a watcher that has stopped. Another watcher's
+folder may hang, so it is only ever looked at from another thread.
 """
 
-import os
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, wait
 from contextlib import suppress
 from functools import cache, partial
@@ -48,6 +47,7 @@ def other_ledgers(cluster: str, tap: str, today: str) -> Iterator[Holds]:
         except (OSError, ValueError):
             is_whole = (ledger := Ledger(path)).is_current
             rows = holds_of(ledger.book) + [(NOTES, UNREAD, today)] * (is_of_tap and not is_whole)
+        rows = [row for row in rows if row[0] != NOTES or row[1] == UNREAD]
         yield Holds(path.stem, rows, other_cluster == cluster, is_of_tap)
 
 
@@ -136,58 +136,3 @@ def _look_at(file: File, now_s: float) -> Iterator[tuple[File, File | None, floa
                 path, file.folder, stamp, sight_of(path, stamp), watcher=file.watcher, is_open=is_open
             )
             yield file, found, now_s
-
-
-class OtherClusters:
-    """Knows which files the watchers of other clusters have yet to send, or keep for an archive."""
-
-    def __init__(self, cluster: str, on_note: Callable[[str], None]) -> None:
-        self._cluster, self._note_once, self._ledgers = cluster, cache(on_note), dict[Path, Ledger]()
-
-    def wanted(self, tap: str, files: Mapping[Path, File]) -> tuple[set[Path], set[Path]]:
-        """Return those of a tap's acknowledged files that they have yet to send, and those to archive."""
-        sent = [file for file in files.values() if file.state is State.ACKNOWLEDGED]
-        wanted, unarchived = set[Path](), set[Path]()
-        try:
-            for cluster, watcher, claim, sharing in state.rivals(self._cluster) if sent else ():
-                reaches = cache(claim.reaches)
-                is_shared = any(tap in one.taps and tap in claim.taps for one in sharing.values())
-                if claimed := [file for file in sent if is_shared or reaches(file.folder)]:
-                    books = list(self._books_of(cluster))
-                    theirs = {file.path: _sent_in(books, file) for file in claimed}
-                    unsent = {path for path, one in theirs.items() if not one}
-                    kept = {
-                        path
-                        for path, one in theirs.items()
-                        if one and claim.until_archived and not one.is_archived
-                    }
-                    wanted, unarchived = wanted | unsent, unarchived | kept
-                    if unsent or kept:
-                        self._explain(watcher, claim, any(reaches(file.folder) for file in claimed))
-        except OSError as error:
-            self._note_once(f"nothing is removed, since another cluster's watcher may need it: {error}")
-            return set(files), set()
-        return wanted, unarchived
-
-    def _books_of(self, cluster: str) -> Iterator[Book]:
-        for path in paths.listed(state.state_folder(), f"ledger-{cluster}-*.sqlite"):
-            if path not in self._ledgers:
-                self._ledgers[path] = Ledger(path)
-            if self._ledgers[path].read():
-                yield self._ledgers[path].book
-
-    def _explain(self, watcher: str, claim: state.Claim, is_near: bool) -> None:
-        store = os.fsdecode(claim.client_file) or "another cluster"
-        text = f"files are kept until the watcher for {store} has sent them"
-        text += ", and its archive has their days" * claim.until_archived
-        stopped = ". It has stopped: start it, or give --take-over if it has ended for good"
-        if watcher.startswith("watch-"):
-            stopped = f". It left {state.state_folder() / watcher}.sqlite: start it with this release, or "
-            stopped += "give --take-over if it has ended for good"
-        moved = ". It watches another folder: give it this one, or give --take-over if they have parted"
-        self._note_once(text + (stopped if not state.is_running(watcher) else "" if is_near else moved))
-
-
-def _sent_in(books: Iterable[Book], file: File) -> File | None:
-    records = (book.files.get(file.key) for book in books)
-    return next((one for one in records if one and one.state is State.ACKNOWLEDGED), None)

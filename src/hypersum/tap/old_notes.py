@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from hypersum import paths
 from hypersum.periods import parse_day, start_s
 from hypersum.protocol.config import ClientConfig
-from hypersum.tap.book import DAYS, DISKS, FILES, LIVES, MARKS, NOTES, REOPENED, UNREAD, Book
+from hypersum.tap.book import DAYS, DISKS, FILES, IMPORTED, LIVES, MARKS, NOTES, REOPENED, UNREAD, Book
 from hypersum.tap.days import Held
 from hypersum.tap.disk.facts import IDENTITY_DIGITS, Sight, Stamp, day_at, digest_of
 from hypersum.tap.disk.mounts import identity_of, numbers_of, split_at_process
@@ -84,7 +84,7 @@ class OldNotes:
 
     def holds(self, book: Book) -> Iterator[Holds]:
         """Yield the holds of all notes, unless this watcher has given them to the book before."""
-        if (done := f"imported by {self._watcher}") in book.tables[NOTES]:
+        if (done := IMPORTED + self._watcher) in book.tables[NOTES]:
             return
         taken = {key for one in self._all if self._is_of_cluster(one) for key in one.entries["taken"]}
         for notes in self._all:

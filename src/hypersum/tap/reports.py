@@ -9,11 +9,14 @@ from math import inf
 from time import monotonic
 
 from hypersum.client.net.threads import meanwhile
-from hypersum.errors import HypersumError
+from hypersum.errors import HypersumError, Unavailable
 from hypersum.protocol import api
+from hypersum.tap import state
+from hypersum.tap.disk.facts import digest_of
 from hypersum.tap.spool import Spool
 
 REPORT_S = 30.0
+AGAIN_S = 3.0  # After a failure. The cluster waits only for ledgers that it has heard of.
 
 
 class Reports:
@@ -22,11 +25,18 @@ class Reports:
     def __init__(self, driver: Spool, watcher: str) -> None:
         self._driver, self._watcher = driver, watcher
         self._taps, self._begun_s = frozenset[str](), -inf
-        self._running: Future[None] | None = None
+        self._running: Future[bool] | None = None
 
     def make(self) -> None:
         """Begin a report for each tap, if that is due."""
-        is_due = monotonic() >= self._begun_s + REPORT_S or self._taps != self._driver.books.keys()
+        has_failed = (
+            self._running
+            and self._running.done()
+            and not self._running.exception()
+            and not self._running.result()
+        )
+        is_due = monotonic() >= self._begun_s + (AGAIN_S if has_failed else REPORT_S)
+        is_due |= self._taps != self._driver.books.keys()
         if is_due and (not self._running or self._running.done()):
             self._taps, self._begun_s = frozenset(self._driver.books), monotonic()
             calls = [self._driver.check_in(book, self._of(book.tap)) for book in self._driver.books.values()]
@@ -36,7 +46,24 @@ class Reports:
         unsent = self._driver.books[tap].busy.values()
         size = sum(max(0, one.stamp.size - (one.appended.size if one.appended else 0)) for one in unsent)
         gave_way_s, is_full = self._driver.gave_way_s[tap], self._driver.is_full(tap)
-        return api.Watcher(self._watcher, socket.gethostname(), _release(), size, gave_way_s, is_full=is_full)
+        return api.Watcher(
+            self._watcher,
+            socket.gethostname(),
+            _release(),
+            size,
+            gave_way_s,
+            is_full=is_full,
+            signer=self._signer(tap),
+        )
+
+    def _signer(self, tap: str) -> api.Signer:
+        """A ledger is for the folders of all its watchers."""
+        names = {*self._driver.presence.claim.names}
+        with suppress(OSError):
+            for cluster, _, claim in state.claims():
+                names |= claim.names if cluster == self._driver.cluster and tap in claim.taps else set()
+        folders = sorted(names) if len(names) <= api.MOST_FOLDERS else [digest_of(sorted(names))]
+        return api.Signer(state.own_name(), socket.gethostname(), tuple(folders))
 
 
 @cache
@@ -46,7 +73,13 @@ def _release() -> str:
     return version("hypersum")
 
 
-def _make_all(calls: Iterable[Callable[[], None]]) -> None:
+def _make_all(calls: Iterable[Callable[[], None]]) -> bool:
+    """Return False if the cluster was out of reach."""
     for call in calls:
-        with suppress(HypersumError):  # Sending says what is wrong.
+        try:
             call()
+        except Unavailable:
+            return False
+        except HypersumError:
+            pass  # Sending says what is wrong.
+    return True

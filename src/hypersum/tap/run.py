@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
-from typing import TYPE_CHECKING, TypeVar
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -19,7 +19,7 @@ from hypersum.errors import Copy, Refused
 from hypersum.paths import real_path
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol import api
-from hypersum.tap import removal, state
+from hypersum.tap import posts, removal, rivals, state
 from hypersum.tap.book import NOTES, REOPENED, Book
 from hypersum.tap.decide import Effect, Facts, Policy, Remove, decide
 from hypersum.tap.disk.facts import RETRY_S, Stamp, Unfinished
@@ -27,9 +27,6 @@ from hypersum.tap.disk.listing import find_captures
 from hypersum.tap.disk.openings import length_of
 from hypersum.tap.file import NEVER_S, File, Key, State
 from hypersum.tap.sender import Outcome, Sender
-
-if TYPE_CHECKING:
-    from hypersum.tap.neighbours import OtherClusters
 
 E = TypeVar("E")
 
@@ -50,10 +47,17 @@ def measured(book: Book, file: File) -> File:
 
 
 def take_over(sender: Sender, folders: Sequence[Path]) -> None:
-    """Withdraw the claims of stopped watchers that keep these paths' files for other clusters."""
+    """End the claims of stopped watchers that keep these paths' files, or hold their taps' sign-offs."""
     own, reals = state.cluster_of(sender.cluster.config), list(map(real_path, folders))
     given = state.Claim(frozenset(map(bytes, reals)))
-    taps = {*map(sender.tap_of, find_captures(folders)[0]), *(sender.tap or tap_in(one) for one in folders)}
+    captures = find_captures(folders)[0]
+    taps = {*map(sender.tap_of, captures), *(sender.tap or tap_in(one) for one in folders)}
+    inner = map(real_path, {path.parent for path in captures})
+    for _, path, post in list(rivals.posted_over(sender.cluster.config, [*reals, *inner])):
+        if not rivals.is_running(path, post):
+            posts.take_down(path)
+        elif not state.is_known(post.watcher):
+            sender.on_note(f"{path} stays, since its watcher has run within the last minute")
     for cluster, watcher, claim, sharing in list(state.rivals(own)):
         is_near = claim.overlaps(given) or any(map(claim.reaches, reals))
         earlier = [name for name, one in sharing.items() if taps & one.taps & claim.taps]
@@ -62,6 +66,14 @@ def take_over(sender: Sender, folders: Sequence[Path]) -> None:
         elif not is_near:  # The tap has left a spool that the other still watches.
             for name in (name for name in earlier if not state.is_running(name)):
                 state.withdraw(own, name)
+    for cluster, watcher, claim in list(state.claims()):
+        is_elsewhere = claim == state.Claim() or (taps & {claim.tap, *claim.taps} and not given.covers(claim))
+        if (
+            cluster == own
+            and is_elsewhere
+            and not (watcher.startswith("watch-") or state.is_running(watcher))
+        ):
+            state.withdraw(own, watcher)
 
 
 class Driver:
@@ -73,8 +85,9 @@ class Driver:
         self.books: dict[str, Book] = {}
         self.unfinished: list[Unfinished] = []  # At the last look.
         self.real_folder = cache(real_path)
-        self._other_clusters: OtherClusters | None = None
+        self._rivals = rivals.Rivals(sender.cluster.config, self.cluster, sender.on_note)
         self.archived = defaultdict[str, set[Key]](set)  # By tap, as the cluster last said.
+        self.awaited: dict[str, list[str]] = {}  # By tap, days that it said wait for this ledger's sign-off.
         self.gave_way_s = defaultdict[str, float](float)
 
     def book(self, tap: str) -> Book:
@@ -93,13 +106,9 @@ class Driver:
         if self.policy.until_archived:
             archived = self.archived[book.tap]
             unarchived = {path for path, file in book.here.items() if file.key not in archived}
-        if self.policy.remove_sent and state.may_have_others(self.cluster):
-            if not self._other_clusters:
-                from hypersum.tap.neighbours import OtherClusters
-
-                self._other_clusters = OtherClusters(self.cluster, self.sender.on_note)
-            facts.wanted, awaited = self._other_clusters.wanted(book.tap, book.here)
-            for file in list(book.here.values()) if self.policy.until_archived else ():
+        if self.policy.remove_sent:
+            facts.wanted, awaited = self._rivals.wanted(book.tap, book.here)
+            for file in list(book.here.values()) if self.policy.until_archived and self._rivals.exist else ():
                 if not (file.is_archived or file.path in unarchived):
                     book.update(replace(file, is_archived=True))
             unarchived |= awaited
@@ -109,7 +118,7 @@ class Driver:
         return facts
 
     def check_in(self, book: Book, watcher: api.Watcher | None = None) -> Callable[[], None]:
-        """Return a call, for any thread, that finds out which files sent so far are archived."""
+        """Return a call, for any thread, that finds out which files are archived, and which days wait."""
         sent = (file for file in book.here.values() if self.policy.until_archived)
         days = {file.key: {*file.ack.days} - {*file.ack.stray_days} for file in sent if file.ack}
         call = api.CheckIn(
@@ -117,7 +126,8 @@ class Driver:
         )
 
         def ask() -> None:
-            archived = set(self.sender.cluster.call(call))
+            reply = self.sender.cluster.call(call)
+            archived, self.awaited[book.tap] = set(reply.archived), reply.awaited
             self.archived[book.tap] = {key for key, own in days.items() if own <= archived}
 
         return ask

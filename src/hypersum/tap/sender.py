@@ -84,6 +84,7 @@ class Sender:
     def __post_init__(self) -> None:
         require_tap_name(self.tap)
         self._has_doubted_tap = False
+        self.answers = 0  # It grows whenever the cluster has taken the token.
         self._unfit: dict[Path, tuple[object, api.AskForRoom, str]] = {}
 
     def heedless(self, on_failure: Callable[[OSError], None]) -> "Sender":
@@ -108,6 +109,7 @@ class Sender:
         """Every request in a tap's name is made within this, so that Denied always means a useless token."""
         try:
             yield self.cluster
+            self.answers += 1
         except OtherTap as error:
             if self.may_be_foreign(tap):
                 raise Refused(str(error)) from error
@@ -163,8 +165,14 @@ class Sender:
 
     def sign_off(self, call: api.SignOff, *, waits: bool = True) -> None:
         with self.as_tap(call.tap) as cluster:
-            cluster.sign_off(call, self.timeout_s if waits else 0)
-        self.on_note(f"{call.tap} has signed off {call.day}")
+            hosts = cluster.sign_off(call, self.timeout_s if waits else 0)
+        if hosts:
+            self.on_note(
+                f"{call.tap} has sent all of {call.day} from here, and its sign-off waits for its watchers "
+                f"on {', '.join(hosts)}: `hypersum tap list` shows them"
+            )
+        else:
+            self.on_note(f"{call.tap} has signed off {call.day}")
 
     def _upload_tiny(self, paths: Sequence[Path], tap: str) -> dict[Path, Outcome]:
         """Return the outcomes of those that are acknowledged."""

@@ -20,9 +20,9 @@ from hypersum.capture import names
 from hypersum.client.net.threads import meanwhile
 from hypersum.errors import Copy, HypersumError
 from hypersum.periods import start_s
-from hypersum.plan.receipt import Ack, Parent
+from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
-from hypersum.tap import state
+from hypersum.tap import days, state
 from hypersum.tap.book import DAYS
 from hypersum.tap.decide import Policy, Remove, Send, SignOff, Wait, holds
 from hypersum.tap.disk import writers
@@ -134,6 +134,8 @@ class _Run(Driver):
             return self.sender.on_file(result)
         if not book.is_here(file) or file.stamp != outcome.stamp:
             self._see(file := File(file.path, file.folder, outcome.stamp))
+        if isinstance(result, Ack):
+            self._tell_ledger(file, result, was_open=outcome.was_open)
         self.on_outcome(file, outcome, self.clock())
         if outcome.was_open and self.policy.remove_sent:
             self._say_kept(file)
@@ -158,15 +160,16 @@ class _Run(Driver):
                 self._ledgers[tap] = Ledger(path, tap, lambda: day_at(self.clock()), self.sender.on_note)
         return self._ledgers[tap]
 
-    def acknowledge(self, file: File, ack: Ack, at_s: float, parent: Parent | None = None) -> None:
-        super().acknowledge(file, ack, at_s)
+    def _tell_ledger(self, file: File, ack: Ack, *, was_open: bool) -> None:
         if ledger := self._ledger(self.sender.tap_of(file.path)):
             ledger.read()
             with suppress(OSError):
                 file = File(file.path, file.folder, file.stamp, sight_of(file.path, file.stamp))
-                file = self.as_sent(ledger.book, file, ack)
-                if file.sight.first_us and Stamp.of(file.path.stat()) == file.stamp:
+                file, now = self.as_sent(ledger.book, file, ack), Stamp.of(file.path.stat())
+                if file.sight.first_us and now == file.stamp and not was_open:
                     ledger.book.prove(file)
+                if ack.head and (now == file.stamp or (ack.start and file.sight.start.hex() == ack.start)):
+                    days.note_by_hand(ledger.book, file, ack)
 
     def on_holed(self, path: Path, stamp: Stamp) -> None:
         if ledger := self._ledger(self.sender.tap_of(path)):

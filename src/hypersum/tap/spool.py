@@ -9,21 +9,23 @@ from msgspec.structs import replace
 
 from hypersum.capture.names import tap_in
 from hypersum.paths import real_path
-from hypersum.tap import neighbours, old_notes, state
+from hypersum.periods import DAY_S
+from hypersum.tap import neighbours, old_notes, posts, state
 from hypersum.tap.book import DISKS, FILES, NOTES, Book
 from hypersum.tap.day_end import MovingOn
 from hypersum.tap.days import unsigned
 from hypersum.tap.decide import Facts, Policy, Remove
 from hypersum.tap.disk import room, writers
 from hypersum.tap.disk.facts import Stamp, Unfinished, day_at
-from hypersum.tap.disk.listing import uncompressed_name
+from hypersum.tap.disk.listing import POSTS, bound_for, is_link, uncompressed_name
 from hypersum.tap.disk.mounts import Disk, disks_of
 from hypersum.tap.disk.openings import sight_of
 from hypersum.tap.disk.scanning import Scan, Scanner
 from hypersum.tap.disk.unfinished import VANISHED
 from hypersum.tap.disk.writers import Past
-from hypersum.tap.file import NEVER_S, File, Key, Refusal, State
+from hypersum.tap.file import NEVER_S, File, Refusal, State
 from hypersum.tap.ledger import Ledger
+from hypersum.tap.removal import HOLE_BYTES
 from hypersum.tap.run import Driver, measured
 from hypersum.tap.sender import Sender
 
@@ -45,9 +47,18 @@ class Spool(Driver):
         self.scanner, self.moving = Scanner(folders, sender.tap_of), MovingOn(clock())
         self.ledgers: dict[str, Ledger] = {}
         self._reals = list(map(real_path, folders))
+        self._links: set[Path] = set()  # To folders, in those.
         self.presence = state.Presence(
             sender.cluster.config, sender.tap, self._reals, client_file, until_archived=policy.until_archived
         )
+        claim, digests = self.presence.claim, state.digests_of(sender.cluster.config)
+        post = posts.Post(
+            self.cluster, digests, self.presence.watcher, claim.client_file, claim.until_archived
+        )
+        self._proofs = list[tuple[int, int]](), cache(self._proofs_in)  # While the books stay as they are.
+        self.poster = posts.Poster(post, sender.on_note)
+        self._post()
+        self.presence.extend((), (), (posts.name_of(real, claim.host) for real in self._reals))
         self._old_notes = old_notes.OldNotes(
             sender.cluster.config, sender.tap, self._reals, self.presence.watcher
         )
@@ -56,8 +67,7 @@ class Spool(Driver):
         self._taps_by_folder: dict[Path, str] = {}  # By real path, of all folders that were reached.
         self._reached: set[Path] = set()
         self._notes: set[str] = set()
-        self._owed: dict[Path, tuple[Stamp, str]] = {}  # The unfinished files, as the books last heard.
-        self._broken_off: dict[Path, tuple[Book, Key]] = {}  # Those of them that are closed copies.
+        self._owed: dict[Path, tuple[File, str]] = {}  # The unfinished files, as the books last heard.
         self._sight_of = lru_cache(maxsize=1024)(sight_of)
         self._has_scanned = False
         self._full: set[Path] = set()  # Real folders, at the last scan.
@@ -75,11 +85,36 @@ class Spool(Driver):
 
     def save(self, *, at_once: bool = False) -> None:
         """Store what has changed in the books."""
-        unknown = {item.tap for item in self.unfinished if not item.stamp}
         for tap, ledger in self.ledgers.items():
             ledger.book.settle()
             ledger.save(at_once=at_once)
-            self.presence.show_blind(tap, ledger.is_behind or not unknown.isdisjoint({tap, None}))
+            self.presence.show_blind(tap, ledger.is_behind or self._is_blind(ledger.book))
+        self._post()
+
+    def _is_blind(self, book: Book) -> bool:
+        """Whether a day that may be signed off is held by something of which the ledger has no record."""
+        now_s = self.clock()
+        since = min([day_at(now_s - DAY_S), *unsigned(book, before=day_at(now_s))])
+        unnoted = (item for item in self.unfinished if item.tap in (None, book.tap) and not item.opening)
+        return any(item.holds(since, now_s) for item in unnoted) or any(self._missing_disks(book, since))
+
+    def _post(self) -> None:
+        """A watcher of an inner folder may see none above it, so this one posts beside its claim too."""
+        inner = (folder for folder, listing in self.scanner.folders.items() if POSTS in listing.inodes)
+        editions = [(book.edition, len(self.archived[tap])) for tap, book in self.books.items()]
+        if editions != self._proofs[0]:
+            self._proofs = editions, cache(self._proofs_in)
+        self.poster.keep_up({*self._reals, *map(self.real_folder, (*self._links, *inner))}, self._proofs[1])
+
+    def _proofs_in(self, folder: Path) -> set[bytes]:
+        is_below = cache(lambda inner: inner.is_relative_to(folder))
+        return {
+            posts.proof_of(file, is_archived=is_archived)
+            for tap, book in self.books.items()
+            for file in book.here.values()
+            if file.state is State.ACKNOWLEDGED and is_below(file.folder)
+            for is_archived in {False, file.is_archived or file.key in self.archived[tap]}
+        }
 
     def scan(self, *, is_thorough: bool = False) -> None:
         """Look at the folders, and tell the books. A thorough scan asks about every file."""
@@ -111,6 +146,7 @@ class Spool(Driver):
         self._has_scanned = True
         self._note_room()
         self.save()
+        self.presence.show_listed()
         for book in starting:
             self._new_taps.remove(book.tap)
             self.take_holds(book)
@@ -139,7 +175,8 @@ class Spool(Driver):
                 )
                 self.unfinished.append(Unfinished(path, reason, book.tap))
                 # Unless it was read before, only its name is known, as of a refused file without a packet.
-                if reason != VANISHED and file.key not in book.files:
+                known = book.files.get(file.key)
+                if reason != VANISHED and (not known or (known.is_unfinished and not known.sight.first_us)):
                     self._owe(book, replace(file, refusal=Refusal(turn(book), path)), stamp.modified_s)
             else:
                 book.see(measured(book, ask(file)), turn(book))
@@ -149,25 +186,50 @@ class Spool(Driver):
 
         Of a closed one, the operator is told to complete or remove it, so its removal is their word.
         """
-        before, self._broken_off = self._broken_off, {}
-        for path in before.keys() - {item.path for item in unfinished}:
-            book, key = before[path]
-            book.put(FILES, key, None)
+        there = {item.path for item in unfinished}
+        for book in self.books.values():
+            for file in [file for file in book.away.values() if file.is_broken_off]:
+                if file.path not in there and self._is_listed(book, file):
+                    book.put(FILES, file.key, None)
         for path, _, tap, stamp, opening, is_abandoned in unfinished:
-            if stamp and opening and (tap := tap or self.sender.tap):
-                with suppress(OSError):  # The next scan will tell.
-                    # A copier may give the whole file any time, so this one's says nothing of its content.
-                    undated, sight = stamp._replace(modified_ns=0), self._sight_of(path, stamp)
-                    file = File(path, self.real_folder(path.parent), undated, sight, seen_s=now_s)
-                    self._owe(self.book(tap), file, min(stamp.modified_s, now_s) if is_abandoned else now_s)
-                    if is_abandoned:
-                        self._broken_off[path] = self.book(tap), file.key
+            if not (stamp and (tap := tap or self.sender.tap)) or is_link(path):
+                continue
+            file = File(path, self.real_folder(path.parent), stamp, seen_s=now_s, is_broken_off=is_abandoned)
+            book, last_s = self.book(tap), min(stamp.modified_s, now_s) if is_abandoned else now_s
+            try:
+                sight = self._sight_of(path, stamp)
+            except PermissionError:  # Another user's copier lets nobody read it until it is whole.
+                if stamp.size > HOLE_BYTES:
+                    self._owe(book, replace(file, refusal=Refusal(book.next_turn(), bound_for(path))), last_s)
+            except OSError:
+                pass  # The next scan will tell.
+            else:
+                if opening:  # A copier may give the whole file any time, so this one's says nothing of it.
+                    self._owe(book, replace(file, stamp=stamp._replace(modified_ns=0), sight=sight), last_s)
+
+    def _is_listed(self, book: Book, file: File) -> bool:
+        """Whether the last scan has listed its folder, on the disk that it was on."""
+        folder = next((one for one in file.path.parents if one in self.scanner.folders), None)
+        is_near = folder and file.folder == self.real_folder(file.path.parent)
+        return bool(is_near) and not any(self._missing_disks(book, file.last_day))
 
     def _owe(self, book: Book, file: File, last_s: float) -> None:
         """Note a capture that can't be sent as it is, and that may have packets up to that time."""
-        if self._owed.get(file.path) != (seen := (file.stamp, day_at(last_s))):
-            self._owed[file.path] = seen
-            book.see_away(replace(file, is_open=True, is_unfinished=True), last_s)
+        earlier, day = self._owed.get(file.path, (None, ""))
+        if earlier and (earlier.stamp, earlier.is_broken_off, day) == (
+            file.stamp,
+            file.is_broken_off,
+            day_at(last_s),
+        ):
+            return
+        # Inodes are used again. Without a packet to go by, a file is the same only if each scan has found it
+        # under its name, and never shorter.
+        is_same = (
+            earlier and earlier.stamp.inode == file.stamp.inode and earlier.stamp.size <= file.stamp.size
+        )
+        replaced = book.files.get(earlier.key) if earlier and is_same and not earlier.sight.first_us else None
+        self._owed[file.path] = file, day_at(last_s)
+        book.see_away(replace(file, is_open=True, is_unfinished=True), last_s, [replaced] if replaced else [])
 
     def _asked(self, file: File, newest_ns: Callable[[Path], int]) -> File:
         """Return the record with whether the file is open now."""
@@ -199,8 +261,10 @@ class Spool(Driver):
             self.presence.extend([self.real_folder(folder)], ())
             if state.has_ledger(self.cluster, tap):
                 self.book(tap)
-        self._reached = set(self.scanner.folders)
-        self.presence.extend((), self.books)
+        if self._reached != self.scanner.folders.keys():
+            self._reached = set(self.scanner.folders)
+            self._links = set(filter(is_link, self._reached))
+        self.presence.extend(map(self.real_folder, self._links), self.books)
 
     def _leave_earlier_files(self, book: Book) -> None:
         """Those of them that this scan doesn't find have gone while no watcher looked."""
@@ -285,16 +349,15 @@ class Spool(Driver):
 
     def _missing_disks(self, book: Book, since: str) -> Iterator[tuple[Path, str]]:
         """Those of other watchers count only if they are above or in these folders."""
-        for (watcher, *place), day in sorted(book.tables[DISKS].items(), key=lambda row: row[1]):
+        recent = (row for row in book.tables[DISKS].items() if row[1] >= since)
+        for (watcher, *place), day in sorted(recent, key=lambda row: row[1]):
             points = (disk := Disk(*place)).points_from(self._reals)
             is_near = any(
                 self.presence.claim.has(one) or real.is_relative_to(one)
                 for one in points
                 for real in self._reals
             )
-            is_own = day >= since and (
-                watcher == self.presence.watcher or (is_near and not state.is_running(watcher))
-            )
+            is_own = watcher == self.presence.watcher or (is_near and not state.is_running(watcher))
             if is_own and not disk.is_there(self._reals):
                 yield disk.point, day
 

@@ -5,17 +5,19 @@ ledger-C-T.sqlite      The ledger of the tap whose name has the digest T
 ledger-C-T.holds       A second copy of what holds its sign-offs
 watcher-C-W.json       The `Claim` of the watcher W
 watcher-W.lock         Locked at byte 0 while that runs, and at a tap's byte while it is *blind* for that tap
+name                   A random name, by which clusters know this folder's ledgers
 watch-N.sqlite         An earlier release's notes, which claim every folder: see `old_notes.py`
 ended-watch-N          Empty. A watcher has taken those notes' place, or the operator has ended their claim
 
 A watcher is blind while a day may be held by something that the ledger lacks: a folder that it can't read, or
-a change that it can't store. A lock shows that even on a full disk.
+a change that it can't store. A lock shows that even on a full disk. Its time is that of the last scan.
 """
 
 import fcntl
 import os
 import socket
 import struct
+import time
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -26,8 +28,10 @@ from hypersum import paths
 from hypersum.protocol.config import ClientConfig
 from hypersum.store import durable
 from hypersum.tap.disk.facts import digest_of
+from hypersum.tap.disk.listing import is_folder
 from hypersum.tap.disk.mounts import identity_of
 
+JUST_S = 10.0  # Twice the longest pause between scans.
 _MACHINE_ID = Path("/etc/machine-id")
 _FLOCK = struct.Struct("hhqqi4x")  # `struct flock`.
 
@@ -43,6 +47,13 @@ def host_digest() -> str:
     with suppress(OSError):
         machine = _MACHINE_ID.read_bytes()
     return digest_of((machine, socket.gethostname()))
+
+
+def own_name() -> str:
+    """Return the name by which clusters know this folder's ledgers. It outlasts a container's host name."""
+    with suppress(OSError):
+        return digest_of((state_folder() / "name").read_bytes())
+    return digest_of((host_digest(), state_folder()))
 
 
 def digests_of(config: ClientConfig) -> tuple[str, str]:
@@ -69,6 +80,10 @@ def ledger_path(cluster: str, tap: str) -> Path:
     return state_folder() / f"ledger-{cluster}-{digest_of(tap)}.sqlite"
 
 
+def claim_path(cluster: str, watcher: str) -> Path:
+    return state_folder() / f"watcher-{cluster}-{watcher}.json"
+
+
 def has_ledger(cluster: str, tap: str) -> bool:
     """Return whether a watcher may have begun a ledger for the tap."""
     with suppress(OSError):  # Opening it says why.
@@ -86,6 +101,17 @@ def has_old_notes() -> bool:
 def is_running(watcher: str) -> bool:
     """Return whether a watcher may be running."""
     return _may_be_locked(state_folder() / f"watcher-{watcher}.lock", 0)
+
+
+def has_just_listed(watcher: str) -> bool:
+    """Return whether a watcher runs, and has just told its ledgers of all that it can see."""
+    status = paths.stat_of(state_folder() / f"watcher-{watcher}.lock")
+    return bool(status and abs(time.time() - status.st_mtime) < JUST_S) and is_running(watcher)
+
+
+def is_known(watcher: str) -> bool:
+    """Return whether a watcher has run with this state folder."""
+    return paths.exists(state_folder() / f"watcher-{watcher}.lock")
 
 
 def _may_be_locked(path: Path, byte: int) -> bool:
@@ -106,6 +132,10 @@ class Claim(msgspec.Struct, frozen=True):
     taps: frozenset[str] = frozenset()
     places: frozenset[str] = frozenset()  # What the folders are, under any path: see `identity_of`.
     until_archived: bool = False  # Its cluster needs a file until an archive has it.
+    # Release 0.10.0 noted none of these.
+    tap: str | None = None  # Its `--tap`, or "".
+    host: str = ""
+    names: frozenset[str] = frozenset()  # By which a cluster knows the folders that it was given.
 
     @property
     def paths(self) -> list[Path]:
@@ -124,6 +154,12 @@ class Claim(msgspec.Struct, frozen=True):
         """Whether it `has` a folder by this path or another, as after a renaming or through a mount."""
         return self.has(folder) or not self.places.isdisjoint(places_of([folder, *folder.parents]))
 
+    def covers(self, other: "Claim") -> bool:
+        """Whether it has all the other's folders. In another container the same path may be another one."""
+        if not all(map(self.has, other.paths)):
+            return False
+        return other.places <= self.places | places_of(other.paths)
+
 
 def places_of(folders: Iterable[Path]) -> frozenset[str]:
     """Return the identities of those that can be asked about."""
@@ -134,15 +170,22 @@ def places_of(folders: Iterable[Path]) -> frozenset[str]:
     return frozenset(places)
 
 
+def _claim_in(path: Path) -> Iterator[tuple[str, str, Claim]]:
+    _, cluster, watcher = path.stem.split("-", 2)
+    try:
+        yield cluster, watcher, msgspec.json.decode(path.read_bytes(), type=Claim)
+    except (OSError, ValueError) as error:
+        if not isinstance(error, paths.ABSENT):
+            yield cluster, watcher, Claim()
+
+
 def claims() -> Iterator[tuple[str, str, Claim]]:
     """Yield each watcher's cluster, name and claim. Raises OSError if the folder can't be listed."""
-    for path in paths.listed(state_folder(), "watcher-*-*.json"):
-        _, cluster, watcher = path.stem.split("-", 2)
-        try:
-            yield cluster, watcher, msgspec.json.decode(path.read_bytes(), type=Claim)
-        except (OSError, ValueError) as error:
-            if not isinstance(error, paths.ABSENT):
-                yield cluster, watcher, Claim()
+    # A claim is written before the one that it replaces is removed. If both are missed, names change.
+    before, found = None, list[tuple[str, str, Claim]]()
+    while (listed := paths.listed(state_folder(), "watcher-*-*.json")) != before:
+        before, found = listed, [one for path in listed for one in _claim_in(path)]
+    yield from found
     for path in {one.with_suffix(".sqlite") for one in paths.listed(state_folder(), "watch-*")}:
         if not paths.exists(path.with_name(f"ended-{path.stem}")):
             from hypersum.tap.old_files import digests_in
@@ -162,19 +205,12 @@ def rivals(cluster: str) -> Iterator[tuple[str, str, Claim, dict[str, Claim]]]:
             yield other, watcher, claim, {name: one for name, one in own.items() if one.overlaps(claim)}
 
 
-def may_have_others(cluster: str) -> bool:
-    """Return whether a watcher of another cluster may have a claim."""
-    with suppress(OSError):
-        return any(other != cluster for other, _, _ in claims())
-    return True
-
-
 def withdraw(cluster: str, watcher: str) -> None:
     """Remove the claim of a watcher that has stopped."""
     if watcher.startswith("watch-"):
         (state_folder() / f"ended-{watcher}").touch()
-    for name in f"watcher-{cluster}-{watcher}.json", f"watcher-{watcher}.lock":
-        (state_folder() / name).unlink(missing_ok=True)
+    for path in claim_path(cluster, watcher), state_folder() / f"watcher-{watcher}.lock":
+        path.unlink(missing_ok=True)
 
 
 class Presence:
@@ -193,32 +229,32 @@ class Presence:
         self.watcher = digest_of((host_digest(), self.cluster, tap, sorted(map(bytes, folders))))
         own_file = bytes(client_file.absolute()) if client_file else b""
         own = frozenset(map(bytes, folders))
-        self.claim = Claim(own, own_file, places=places_of(folders), until_archived=until_archived)
+        self.claim = Claim(
+            own, own_file, frozenset(), places_of(folders), until_archived, tap or "", host_digest()
+        )
         self._is_written, self._blind = False, set[str]()
         self._lock: int | None = None
+        earlier = Claim(own)
         with suppress(OSError):
-            for cluster, watcher, claim in list(claims()):
-                # A container gets another name each time it is made.
-                is_same = cluster == self.cluster and all(map(self.claim.has, claim.paths))
-                if watcher == self.watcher:
-                    self.claim = msgspec.structs.replace(self.claim, taps=claim.taps)
-                elif is_same and not is_running(watcher):
-                    withdraw(cluster, watcher)
-        self.extend((), ())
+            earlier = next(
+                (claim for _, name, claim in claims() if name == self.watcher and claim != Claim()), earlier
+            )
+        # The folders that it reached by links stay claimed, though no scan has found them yet.
+        self.extend(filter(is_folder, earlier.paths), earlier.taps)
 
-    def extend(self, folders: Iterable[Path], taps: Iterable[str]) -> None:
+    def extend(self, folders: Iterable[Path], taps: Iterable[str], names: Iterable[str] = ()) -> None:
         """Claim more. If that can't be written, or somebody removes it, the next call writes it again."""
         before, folder = self.claim, state_folder()
         linked = [one for one in folders if not before.has(one)]
-        self.claim = claim = Claim(
-            before.folders | set(map(bytes, linked)),
-            before.client_file,
-            before.taps | set(taps),
-            before.places | places_of(linked),
-            before.until_archived,
+        self.claim = claim = msgspec.structs.replace(
+            before,
+            folders=before.folders | set(map(bytes, linked)),
+            taps=before.taps | set(taps),
+            places=before.places | places_of(linked),
+            names=frozenset(names) or before.names,
         )
         lock = folder / f"watcher-{self.watcher}.lock"
-        path = folder / f"watcher-{self.cluster}-{self.watcher}.json"
+        path = claim_path(self.cluster, self.watcher)
         was_written, self._is_written = self._is_written and claim == before, False
         with suppress(OSError):  # Writing a ledger will say so.
             if self._lock is not None and not paths.exists(lock):
@@ -230,17 +266,34 @@ class Presence:
             if self._lock is None:
                 self._lock = os.open(lock, os.O_RDWR | os.O_CREAT, 0o600)
                 fcntl.fcntl(self._lock, fcntl.F_OFD_SETLK, _FLOCK.pack(fcntl.F_RDLCK, 0, 0, 1, 0))
+                os.utime(self._lock, (0, 0))
             for digest in digests_of(self._config):
                 (folder / f"cluster-{self.cluster}-{digest}").touch()
             with durable.writing(path, 0o600) as file:
                 file.write(msgspec.json.encode(claim))
             self._is_written = True
+            if not paths.exists(folder / "name"):
+                with durable.writing(folder / "name", 0o600) as file:
+                    file.write(os.urandom(8))
+            # A container gets another name each time it is made.
+            for cluster, watcher, other in list(claims()):
+                is_replaced = (
+                    cluster == self.cluster and claim.covers(other) and not watcher.startswith("watch-")
+                )
+                if is_replaced and watcher != self.watcher and not is_running(watcher):
+                    withdraw(cluster, watcher)
 
     def succeed(self, notes: Iterable[str]) -> None:
         """End the claims of an earlier release's notes, if this watcher's own is there in their place."""
         with suppress(OSError):
             for name in notes if self._is_written else ():
                 withdraw(self.cluster, name)
+
+    def show_listed(self) -> None:
+        """Call this once a scan's finds are stored, or shown as blindness."""
+        if self._lock is not None:
+            with suppress(OSError):
+                os.utime(self._lock)
 
     def show_blind(self, tap: str, is_blind: bool) -> None:
         """Show the tap's other watchers whether this one is."""

@@ -14,6 +14,7 @@ from hypersum.tap.state import state_folder
 from hypersum.tap.watch import Watcher
 from tests.capture import forms
 from tests.client.commands import cells_of
+from tests.client.spools import entries_of
 
 
 class Killed(Exception):
@@ -119,7 +120,7 @@ class Tap:
             self.wait()
 
     def names(self):
-        return sorted(path.name for path in self.folder.iterdir())
+        return sorted(path.name for path in entries_of(self.folder))
 
     def cells(self):
         days = [day for day in (self.day, next_day(self.day)) if self.link.call(api.GetDay(day)).receipts]

@@ -10,7 +10,7 @@ from hypersum.tap import watch
 from hypersum.tap.sender import Sender
 from tests.capture import forms
 from tests.client.commands import Traffic, write
-from tests.client.spools import NotingCluster
+from tests.client.spools import NotingCluster, entries_of
 
 MONDAY, TUESDAY, WEDNESDAY = "2027-01-04", "2027-01-05", "2027-01-06"
 
@@ -51,7 +51,7 @@ class Tap(NotingCluster):
         return (self.folder / name).open("ab", buffering=0)
 
     def names(self):
-        return sorted(path.name for path in self.folder.iterdir())
+        return sorted(path.name for path in entries_of(self.folder))
 
 
 @pytest.fixture

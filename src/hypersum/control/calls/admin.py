@@ -6,6 +6,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from hypersum.control.calls.readers import Steps, one_step
+from hypersum.control.calls.signers import Signers
 from hypersum.control.calls.watchers import Watchers
 from hypersum.control.state import events
 from hypersum.control.state.clock import AGREE_S
@@ -51,10 +52,14 @@ class Admin:
         """Return all taps, with their watchers."""
         return [self._watchers.added_to(tap) for _, tap in sorted(self._state.taps.items())]
 
-    async def check_in(self, is_archived: Callable[[str], bool], call: api.CheckIn) -> list[str]:
+    async def check_in(
+        self, is_archived: Callable[[str], bool], signers: Signers, call: api.CheckIn
+    ) -> api.CheckedIn:
+        awaited = []
         if call.watcher and call.tap in self._state.taps:
             self._watchers.note(call.tap, call.watcher, self._term.now_s())
-        return list(filter(is_archived, call.days))
+            awaited = signers.report(call.tap, call.watcher.signer)
+        return api.CheckedIn(list(filter(is_archived, call.days)), awaited)
 
     async def create_token(self, call: api.CreateToken) -> None:
         if call.lifetime_s and self._state.clock.doubt_s > AGREE_S:

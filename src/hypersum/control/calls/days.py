@@ -100,7 +100,8 @@ class Days:
         )
         return day.day in self._index.open_days or is_failing or self._doubts.covers(day)
 
-    def sign_off(self, call: api.SignOff) -> None:
+    def sign_off(self, call: api.SignOff, *, is_last: bool = True) -> None:
+        """Unless it `is_last` of its tap's ledgers, it is only checked."""
         day = self._index.day(call.day)
         if (
             call.resent is not None
@@ -116,6 +117,8 @@ class Days:
             raise HypersumError(
                 f"{call.day} hasn't ended, so {call.tap} can't sign it off: check the tap's clock"
             )
+        if not is_last:
+            return
         if call.tap not in self._index.day(call.day).signed_off:
             day = replace(day, signed_s=tuple((dict(day.signed_s) | {call.tap: int(now_s)}).items()))
         self._index.put(day)

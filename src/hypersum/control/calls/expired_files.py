@@ -1,18 +1,19 @@
 """A file that comes again after its capture has expired is not stored, since the matrix has its packets.
 
 Its tap may remove it once it is acknowledged. So that waits until the nodes have shown the matrix.
+A tap also removes a file once an empty append to it is acknowledged, so that is refused while it is lost.
 """
 
 import asyncio
 
 from msgspec.structs import replace
 
-from hypersum.control.audit.findings import Redundancy
+from hypersum.control.audit.findings import Loss, Redundancy
 from hypersum.control.rounds.scheduler import Rounds
-from hypersum.errors import Busy, Refused
+from hypersum.errors import Busy, ChainEnded, Refused
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
-from hypersum.plan.receipt import Segment
+from hypersum.plan.receipt import Parent, Segment
 from hypersum.store.index import DayIndex
 from hypersum.work.site import shielded
 
@@ -30,6 +31,8 @@ class ExpiredFiles:
         self._looks: dict[str, asyncio.Future[str]] = {}  # By day. Files that come together share one.
 
     async def require_packets(self, segment: Segment) -> None:
+        if segment.parent and segment.end == segment.parent.packets:
+            await self._require_sound(segment.parent)
         for name in segment.days:
             if (day := self._index.day(name)).keeps_all or not day.newest:
                 continue
@@ -46,6 +49,21 @@ class ExpiredFiles:
                 f"Keep the file. Bring the nodes back, run `hypersum archive {name} --from ARCHIVE`, "
                 "or delete the day and send all its files again"
             )
+
+    async def _require_sound(self, parent: Parent) -> None:
+        for name in (name for name, _ in parent.days if name in self._redundancy.damaged_days()):
+            ledger, day, lost = (
+                await self._index.ledger(name),
+                self._index.day(name),
+                self._redundancy.lost(name),
+            )
+            loss = Loss(frozenset(kept.stripe for kept in lost if kept.receipt))
+            is_remade = day.can_be_remade or all(kept.kind != "matrix" for kept in lost)
+            for at in ledger.family(parent.head):
+                one = ledger.receipts[at]
+                is_gone = loss.has(one) or (not is_remade and (at < day.expired or not one.stored))
+                if is_gone and one.segment.start in (parent.start, b""):
+                    raise ChainEnded(f"{name} has lost packets of this file: send it again")
 
     async def _look(self, day: Day) -> str:
         """Return why no snapshot with the packets of its expired captures can be read, if none can."""

@@ -42,6 +42,25 @@ _Word = Annotated[str, Meta(max_length=255)]
 _Count = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 
 
+MOST_FOLDERS = 64
+
+
+class Signer(Struct, frozen=True):
+    """One of a tap's ledgers, whose sign-off each day needs: see `control/calls/signers.py`."""
+
+    id: _Word
+    host: _Word
+    folders: Annotated[tuple[_Word, ...], Meta(max_length=MOST_FOLDERS)]  # Digests of those that it is for.
+    replaced: tuple[str, ...] = ()  # The ledgers whose place it has taken. The cluster fills this in.
+
+
+class PartlySigned(Struct, frozen=True):
+    """The ledgers that have signed one life of a day off, while others have not."""
+
+    life: int
+    signers: tuple[str, ...] = ()
+
+
 class Watcher(Struct, frozen=True):
     """What a `send --watch` says of itself and of one tap."""
 
@@ -53,13 +72,18 @@ class Watcher(Struct, frozen=True):
     token_expires_s: float | None = None  # The cluster fills in these two.
     heard_s: float = 0
     is_full: bool = False  # The disk of its folders is, so the tap loses packets.
+    signer: Signer | None = None
 
 
-class CheckIn(Call[list[str]], frozen=True):
-    """Return those of some days that the home archive has whole, with every capture acknowledged so far.
+class CheckedIn(Struct, frozen=True):
+    archived: list[
+        str
+    ]  # Those of the days that the home archive has, with every capture acknowledged so far.
+    awaited: list[str] = []  # The days that wait for the sign-off of the watcher's ledger.
 
-    The tap keeps files of those days, so they don't expire meanwhile.
-    """
+
+class CheckIn(Call[CheckedIn], frozen=True):
+    """Ask about some days. The tap keeps files of those, so they don't expire meanwhile."""
 
     role = "tap"
     tap: Name
@@ -79,6 +103,8 @@ class Tap(Struct, frozen=True):
     set_s: float = 0  # When an operator last listed or retired it, unless that was before release 0.10.0.
     mirror: bool | None = None  # Its packets count by what their tunnel carries. None if never said.
     watchers: tuple[Watcher, ...] = ()  # Only in the reply to `ListTaps`.
+    signers: tuple[Signer, ...] = ()
+    partly_signed: dict[str, PartlySigned] = {}  # By day.
 
     @property
     def is_set(self) -> bool:
@@ -94,7 +120,15 @@ class Tap(Struct, frozen=True):
             newest_packet_s=own.newest_packet_s,
             live=own.live,
             watchers=(),
+            signers=own.signers,
+            partly_signed=own.partly_signed,
         )
+
+    def days_waiting_for(self, signer: Signer) -> list[str]:
+        return [day for day, part in self.partly_signed.items() if signer.id not in part.signers]
+
+    def awaited_for(self, part: PartlySigned) -> list[Signer]:
+        return [one for one in self.signers if one.id not in part.signers]
 
     def over(self, earlier: "Tap") -> "Tap":
         """Return it with each setting of an earlier word that it says nothing of."""
@@ -118,8 +152,11 @@ class Reserve(Call[str], frozen=True):
     avoid: tuple[str, ...] = ()  # Addresses that have just failed.
 
 
-class SignOff(_TapsDay[None], frozen=True):
-    """Say that a tap has sent all of a day. Unavailable while one of its uploads is under way."""
+class SignOff(_TapsDay[list[str] | None], frozen=True):
+    """Say that a tap has sent all of a day. Unavailable while one of its uploads is under way.
+
+    If the day still waits for others of the tap's ledgers, the reply names their hosts.
+    """
 
     role = "tap"
     # It rests on the tap's clock, and not on an operator's word. So it is refused unless the coordinator's
@@ -130,6 +167,18 @@ class SignOff(_TapsDay[None], frozen=True):
     resent_packets: int | None = None  # Or if their lengths sum to more than this,
     resent_digest: int | None = None  # unless this shows that just those files are back.
     sender: Mark = ""  # Its sender's earlier uploads are over: see `protocol/senders.py`.
+    ledger: _Word = ""  # It speaks only for this `Signer`.
+
+
+class RetireWatcher(Change[None], frozen=True):
+    """Have days wait no more for one of a tap's ledgers, until its watcher reports again."""
+
+    tap: Name
+    ledger: _Word
+
+    @property
+    def subject(self) -> tuple[str, ...]:
+        return "ledger", self.tap, self.ledger
 
 
 class WithdrawSignOff(_TapsDay[None], frozen=True):

@@ -17,6 +17,7 @@ RETRY_S = 60.0  # For a file that couldn't be read or removed.
 LATE_S = 1  # A writer with several queues may store a packet this long after a later one.
 AHEAD_S = 60  # A capture card's clock may be this far ahead of the files'. TAI is, by 37 s.
 IDENTITY_DIGITS = 32
+ROOM_BYTES = 2048  # More zeros than a usual packet can end with.
 
 
 class Stamp(NamedTuple):
@@ -63,7 +64,7 @@ class Sight(Struct, frozen=True, omit_defaults=True):
     start: bytes = b""  # The identity of its first 100 packets, by which the cluster knows it.
     opening: Opening | None = None
     has_room: bool = False  # It ends in reserved zeros, so it can gain packets without growing.
-    zeros: int = 0  # How many bytes at its end are zeros, if they are too few for that.
+    zeros: int = 0  # How many bytes at its end are zeros. Of reserved ones, it may be too many.
     length: int = 0  # Of its content, or 0 if it is compressed and hasn't been measured.
     is_broken: bool = False  # Its compression ends early.
 

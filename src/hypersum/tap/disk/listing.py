@@ -43,6 +43,7 @@ _OTHER = re.compile(
 )
 _UTF16 = (b"\xff\xfe", b"\xfe\xff")
 
+POSTS = ".hypersum-claims"  # The watchers' own folder among the captures: see `tap/posts.py`.
 DANGLING = "a link to nothing"
 READ_ANYWAY = "a link to a file that is read anyway"
 
@@ -129,7 +130,7 @@ def _walk(folder: Path, seen: set[Place], entries: Entries) -> Iterator[tuple[Pa
         return
     seen.add(real)
     try:
-        inside = sorted(entries(folder))
+        inside = sorted(path for path in entries(folder) if path.name != POSTS)
     except FileNotFoundError:
         return
     except OSError:
@@ -180,7 +181,7 @@ def is_named_as_a_file(path: Path) -> bool:
 
 def skipped_files(entry: Path, *, deep: bool) -> Iterator[Path]:
     """Yield a skipped entry, or the files in it if it is a hidden folder that can be listed."""
-    if _PAST.fullmatch(entry.name) or is_link(entry):
+    if entry.name == POSTS or _PAST.fullmatch(entry.name) or is_link(entry):
         return
     if not is_folder(entry):
         yield entry
@@ -193,6 +194,12 @@ def skipped_files(entry: Path, *, deep: bool) -> Iterator[Path]:
     for path in inside:
         if deep or not is_folder(path):
             yield from skipped_files(path, deep=deep)
+
+
+def bound_for(path: Path) -> Path:
+    """Return the name that a copier will give its temporary file."""
+    match = _PARTIAL.fullmatch(path.name)
+    return path.with_name(match[1] or match[2]) if match else path
 
 
 def is_like_a_capture(path: Path) -> bool | None:

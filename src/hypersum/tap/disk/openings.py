@@ -4,6 +4,7 @@ The decoders are imported late, since an idle watcher and a `send` without `--do
 """
 
 import os
+from bisect import bisect_left
 from collections import Counter
 from contextlib import suppress
 from functools import lru_cache
@@ -16,9 +17,9 @@ from hypersum.capture.census import SHARED_START, WINDOW_PACKETS, HourCount
 from hypersum.errors import HypersumError
 from hypersum.periods import DAY_S, day_of
 from hypersum.plan.strays import stray_hours
-from hypersum.tap.disk.facts import LATE_S, Opening, Sight, Stamp
+from hypersum.tap.disk.facts import LATE_S, ROOM_BYTES, Opening, Sight, Stamp
 
-ROOM = bytes(2048)  # More zeros than a usual packet can end with.
+ROOM = bytes(ROOM_BYTES)
 
 
 def sight_of(path: Path, stamp: Stamp) -> Sight:
@@ -40,9 +41,19 @@ def sight_of(path: Path, stamp: Stamp) -> Sight:
             start=start,
             opening=_opening(file),
             has_room=end == ROOM,
-            zeros=len(end) - len(end.rstrip(b"\0")),
+            zeros=_reserved(file, stamp.size) if end == ROOM else len(end) - len(end.rstrip(b"\0")),
             length=0 if codec else stamp.size,
         )
+
+
+def _reserved(file: BinaryIO, size: int) -> int:
+    """There may be gigabytes, so they are bisected. A packet's long run of zeros may pass for their start."""
+
+    def data_before(end: int) -> bytes:
+        return os.pread(file.fileno(), min(end, ROOM_BYTES), max(0, end - ROOM_BYTES)).rstrip(b"\0")
+
+    end = bisect_left(range(size), True, lo=ROOM_BYTES, key=lambda end: not data_before(end))
+    return size - (end - ROOM_BYTES)
 
 
 @lru_cache(maxsize=1024)

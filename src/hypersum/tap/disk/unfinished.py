@@ -13,6 +13,7 @@ from hypersum.tap.disk import writers
 from hypersum.tap.disk.facts import IDLE_S, Stamp, Unfinished
 from hypersum.tap.disk.listing import (
     DANGLING,
+    POSTS,
     is_like_a_capture,
     is_link,
     is_named_as_a_file,
@@ -74,7 +75,7 @@ def _judge_dangling(link: Path, tap: str) -> Iterator[Unfinished]:
         yield Unfinished(link, reason, None)  # A folder may hold any tap's files.
         return
     with suppress(OSError):
-        if any(target.parent.iterdir()):
+        if any(path.name != POSTS for path in target.parent.iterdir()):
             return  # The disk is there, so the file was removed, as `latest.pcap` often finds.
     yield Unfinished(link, reason, tap, Stamp.of(link.lstat()), abandoned=True)
 
@@ -91,7 +92,10 @@ def _judge(path: Path, tap: str | None) -> Unfinished | None:
     if is_capture:
         closed = writing is False
         reason = "is an unfinished copy: complete or remove it" if closed else "is still being copied"
-        return Unfinished(path, reason, tap, stamp := Stamp.of(status), opening_of(path, stamp), closed)
+        try:
+            return Unfinished(path, reason, tap, stamp := Stamp.of(status), opening_of(path, stamp), closed)
+        except PermissionError as error:
+            return Unfinished(path, f"can't be read: {error.strerror}", tap, Stamp.of(status))
     # All of a capture may still be in its writer's buffer.
     may_be_open = writing or (writing is None and time.time() - status.st_ctime < IDLE_S)
     if may_be_open and not _is_own_output(status):

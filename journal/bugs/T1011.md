@@ -1,0 +1,7 @@
+# T1011: A refused token never ends a far watcher
+
+- **Found by** an independent tester.
+- **How it showed:** It ran on after 17 refusals.
+- **Cause:** Any step without a refusal began the 30 seconds anew.
+- **Fix:** Only an answer to an upload or a sign-off does.
+- **Test:** The last of `tests/client/test_lasting_holds.py`.

@@ -1,0 +1,30 @@
+# Removal and sign-off on positive proof
+
+About twenty bugs of the taps had one cause: what a watcher couldn't see was taken to be fine. The options below were compared by reasoning, and only the chosen ones were built.
+
+## Where a claim lies
+
+| Option | Verdict |
+| --- | --- |
+| Only in the state folder | Another user or container doesn't see it ([K1002](bugs/K1002.md)) |
+| In an extended attribute of the folder | It is invisible and travels with the folder. But the proofs don't fit, a user who may only read can't set one, and many file systems have none |
+| In an attribute of each file | That changes the file's change time, by which every ledger knows it |
+| In a hidden folder that anybody may write to | **Chosen.** The state folder keeps its claim too, for a spool that is read-only or that `rsync --delete` clears |
+
+The proofs beside a claim are digests of eight bytes, written in place with 4 KiB to spare. Replacing the list would need room, so two clusters on a full spool would wait for each other for ever. A watcher keeps the list only once another has asked, so a tap of one cluster pays a listing of three names for each scan.
+
+A lock in that folder would show exactly whether a watcher runs, but it would keep the disk from being unmounted. So a watcher renews its claim's time, and only `--take-over` goes by that.
+
+## Who must sign
+
+Watchers that share a ledger agree through it. The first idea was that each stopped one holds every day. That leaves a plain tap unsigned after any change of its folders, since the earlier claim stays. So its folders are listed in its place, and only what can't be listed holds. A paused watcher keeps its lock, so the same is done for any that hasn't scanned in ten seconds.
+
+Ledgers agree through the cluster, which keeps them in the tap's record. A ledger without packets of a day would never sign it, so the reply to its report names the days that wait for it. Having every ledger sign every day would have needed no reply, but a tap with no packets at all would then be signed off.
+
+A ledger is named by a random word in its state folder, since containers change their host names. A container without a lasting state folder would leave a dead ledger at each start. So a new ledger replaces those whose folders it has, as known by a random word in each. File system ids won't do, since cloned machines share them. In the first version three ledgers of one folder replaced each other for ever, so a ledger now inherits the list of those that were replaced.
+
+## What stays a premise
+
+- A watcher that has never started claims nothing, and one that has never reached the cluster isn't waited for.
+- A lost state folder takes its holds along.
+- The other cluster's proof is its last acknowledgement. It isn't asked again at the removal.

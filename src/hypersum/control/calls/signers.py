@@ -1,0 +1,93 @@
+"""A tap has signed a day off only once each of its ledgers has, since none knows of the others' files.
+
+A ledger becomes a `Signer` with its watcher's first report, and stays one while that is stopped. It ends only
+by an operator's word, or when a new ledger has all its folders, as after a state folder was lost.
+"""
+
+from msgspec.structs import replace
+
+from hypersum.control.calls.days import Days
+from hypersum.control.state.term import Term
+from hypersum.errors import NotFound
+from hypersum.protocol import api
+from hypersum.store.index import DayIndex
+
+MOST_SIGNERS = 64  # Of one tap.
+KEPT_DAYS = 64  # That some of them have signed. An older one needs `send --done`.
+
+
+def with_signer(signers: tuple[api.Signer, ...], new: api.Signer) -> tuple[api.Signer, ...]:
+    """One that was replaced and reports again is not gone after all, so both stay from then on."""
+    known = next((one for one in signers if one.id == new.id), None)
+    if known and replace(known, replaced=()) == new:
+        return signers
+    others = [one for one in signers if one is not known]
+    replaced = known.replaced if known else ()
+    gone = [
+        one
+        for one in others
+        if one.folders and {*one.folders} <= {*new.folders}
+        if new.id not in one.replaced and one.id not in replaced
+    ]
+    replaced += tuple(name for one in gone for name in (*one.replaced, one.id))
+    new = replace(new, replaced=replaced[-MOST_SIGNERS:])
+    return (*(one for one in others if one not in gone), new)[:MOST_SIGNERS]
+
+
+class Signers:
+    def __init__(self, term: Term, index: DayIndex, days: Days) -> None:
+        self._term, self._taps, self._index, self._days = term, term.state.taps, index, days
+
+    def report(self, name: str, signer: api.Signer | None) -> list[str]:
+        """Take a watcher's word on its ledger, and return the days that wait for that."""
+        if not (signer and (tap := self._taps.get(name))):
+            return []
+        tap = self._put(replace(tap, signers=with_signer(tap.signers, replace(signer, replaced=()))))
+        return tap.days_waiting_for(signer)
+
+    def sign_off(self, call: api.SignOff) -> list[str] | None:
+        """A call that names no ledger is an operator's word for all of them."""
+        tap, day = self._current(self._taps[call.tap]), self._index.day(call.day)
+        part = tap.partly_signed.get(call.day, api.PartlySigned(day.last_deletion))
+        if part.signers:  # The first has shown that a deleted day's files are back.
+            call = replace(call, resent=None)
+        part = replace(part, signers=tuple(sorted({*part.signers, call.ledger})))
+        awaited = tap.awaited_for(part) if call.ledger and call.tap not in day.signed_off else []
+        self._days.sign_off(call, is_last=not awaited)
+        self._put(replace(tap, partly_signed=tap.partly_signed | {call.day: part}) if awaited else tap)
+        return [one.host for one in awaited] or None
+
+    async def withdraw(self, call: api.WithdrawSignOff) -> None:
+        await self._days.withdraw_sign_off(call)
+        if tap := self._taps.get(call.tap):
+            kept = {day: part for day, part in tap.partly_signed.items() if day != call.day}
+            self._put(replace(tap, partly_signed=kept))
+
+    async def retire(self, call: api.RetireWatcher) -> None:
+        tap = self._taps.get(call.tap) or api.Tap(call.tap, False, 0)
+        if (kept := tuple(one for one in tap.signers if one.id != call.ledger)) == tap.signers:
+            raise NotFound(f"{call.tap} has no ledger {call.ledger!r}: see `hypersum tap list`")
+        self._put(replace(tap, signers=kept))
+
+    def _current(self, tap: api.Tap) -> api.Tap:
+        """Return it without the days that have been signed off or deleted since."""
+        days = (
+            (self._index.day(name), part) for name, part in sorted(tap.partly_signed.items())[-KEPT_DAYS:]
+        )
+        return replace(
+            tap,
+            partly_signed={
+                day.day: part
+                for day, part in days
+                if part.life == day.last_deletion and tap.name not in day.signed_off
+            },
+        )
+
+    def _put(self, tap: api.Tap) -> api.Tap:
+        """Store it, and sign off the days that wait for nobody any more."""
+        for day, part in self._current(tap).partly_signed.items():
+            if not tap.awaited_for(part):
+                self._days.sign_off(api.SignOff(tap.name, day))
+        if (tap := self._current(tap)) != self._taps[tap.name]:
+            self._term.handle(api.TakeTaps((tap,)))
+        return tap

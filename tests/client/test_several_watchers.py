@@ -1,0 +1,215 @@
+"""A day waits for every folder of its tap, whether their watchers share a ledger or not, and only as long."""
+
+import os
+import shutil
+from contextlib import ExitStack, closing, contextmanager
+
+import pytest
+
+from hypersum.client import health
+from hypersum.control.calls.signers import with_signer
+from hypersum.periods import DAY_S, start_s
+from hypersum.protocol import api
+from hypersum.tap import spool, state
+from hypersum.tap.disk.facts import IDLE_S
+from hypersum.tap.disk.mounts import Disk
+from hypersum.tap.reports import Reports
+from hypersum.tap.run import take_over
+from hypersum.tap.sender import Sender
+from hypersum.tap.sending import send
+from hypersum.tap.watch import Watcher
+from tests.client.commands import run, write
+from tests.client.spools import forbid
+from tests.support.client.live import Capture, Link
+from tests.support.client.lost_files import capture_at
+from tests.support.client.watcher import MONDAY, Tap
+
+
+@pytest.fixture
+def one(tmp_path):
+    """A watcher that has sent a file of Monday, and the `other` of its tap, which has seen none."""
+    one = Tap(tmp_path / "east")
+    (folder := tmp_path / "two/east").mkdir(parents=True)
+    one.second, one.now_s = folder, start_s(MONDAY) + DAY_S - 60
+    one.other = Watcher(Sender(one, "east"), [folder], clock=lambda: one.now_s)
+    one.other.step()
+    one.add("a.pcap", capture_at(MONDAY, 0))
+    one.wait()
+    with closing(one.watcher), closing(one.other):
+        yield one
+
+
+def signs_off(one):
+    for _ in range(3):
+        one.wait(2 * IDLE_S)
+    return one.signed == [("east", MONDAY)]
+
+
+def bring(one):
+    os.utime(path := write(one.second / "b.pcap", capture_at(MONDAY, 7)), (one.now_s, one.now_s))
+    return path
+
+
+@pytest.mark.parametrize("ending", ["it returns", "by hand", "--take-over", "its folder is removed"])
+def test_a_file_that_a_stopped_watcher_never_saw_holds_the_day(one, ending):
+    one.other.close()
+    path = bring(one)
+    assert not signs_off(one) and f"{path} is unsent, and its watcher is not at work" in one.notes[-1]
+    if ending == "it returns":
+        with closing(Watcher(Sender(one, "east"), [one.second], clock=lambda: one.now_s)) as other:
+            for _ in range(3):
+                one.now_s += 1
+                other.step()
+    elif ending == "by hand":
+        send(Sender(one), [path])
+    elif ending == "--take-over":
+        take_over(Sender(one), [one.folder])
+    else:
+        shutil.rmtree(one.second)
+    assert signs_off(one)
+
+
+def test_a_paused_watchers_folder_is_listed_in_its_place(one, monkeypatch):
+    monkeypatch.setattr(state, "JUST_S", 0)
+    path = bring(one)
+    assert not signs_off(one)
+    send(Sender(one), [path])
+    assert signs_off(one)
+
+
+def test_a_stopped_watchers_folder_holds_the_day_only_while_it_cannot_be_read(one, monkeypatch):
+    one.other.close()
+    with monkeypatch.context() as patch:
+        forbid(patch, one.second)
+        assert not signs_off(one) and "can't be read" in one.notes[-1]
+    assert signs_off(one)
+
+
+def test_a_stopped_watcher_whose_folder_is_out_of_sight_holds_the_day(one, tmp_path, monkeypatch):
+    (inner := tmp_path / "container").mkdir()
+    with monkeypatch.context() as patch:
+        patch.setattr(state, "host_digest", lambda: "container")
+        Watcher(Sender(one, "east"), [inner]).close()
+    inner.rename(tmp_path / "hidden")
+    assert not signs_off(one) and "another container" in one.notes[-1]
+    take_over(Sender(one), [one.folder])
+    assert signs_off(one)
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_another_watchers_missing_disk_holds_the_day(one, monkeypatch, is_running):
+    disk, mounted = Disk(one.second, "disk"), [True]
+    monkeypatch.setattr(spool, "disks_of", lambda folder: [disk] * (folder == one.second))
+    monkeypatch.setattr(Disk, "is_there", lambda self, _: self != disk or mounted[0])
+    bring(one)
+    for _ in range(3):
+        one.now_s += 1
+        one.other.step()
+    for mounted[0] in False, True:
+        one.other.scan() if is_running else one.other.close()
+        assert signs_off(one) == mounted[0]
+
+
+class Host:
+    """A watcher of a real cluster, with a state folder of its own."""
+
+    def __init__(self, folder, link, tap, day, stack):
+        self.folder, self.link, self.tap, self.stack = folder, link, tap, stack
+        self.now_s, self.notes = start_s(day) + DAY_S + 10, []
+        (folder / "spool").mkdir(parents=True)
+        self.start()
+
+    @contextmanager
+    def inside(self):
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("XDG_STATE_HOME", str(self.folder / "state"))
+            yield
+
+    def start(self):
+        with self.inside():
+            sender = Sender(self.link, self.tap, on_note=self.notes.append)
+            self.watcher = Watcher(sender, [self.folder / "spool"], clock=lambda: self.now_s)
+            self.stack.callback(self.watcher.presence.close)
+            self.watcher.step()
+            self.id = state.own_name()
+        self.report()
+
+    def report(self):
+        with self.inside():
+            watcher = self.watcher
+            watcher.check_in(
+                watcher.book(self.tap), Reports(watcher, watcher.presence.watcher)._of(self.tap)
+            )()
+
+    def work(self, *captures):
+        for at, capture in enumerate(captures):
+            write(self.folder / f"spool/{at}.pcap", capture.data())
+        self.report()
+        with self.inside():
+            for _ in range(12):
+                self.now_s += IDLE_S
+                self.watcher.step()
+                while self.watcher._outcomes:
+                    self.watcher.step()
+
+
+@pytest.fixture
+def hosts(cluster, tmp_path, past_day):
+    with ExitStack() as stack:
+        link, tap = stack.enter_context(Link(cluster.client_file)), f"tap-{past_day}"
+        link.call(api.SetTap(tap, True, writers=2))
+        yield [Host(tmp_path / name, link, tap, past_day, stack) for name in ("one", "two")]
+
+
+def is_signed(host, day):
+    return host.tap in host.link.call(api.GetDay(day)).signed_off
+
+
+@pytest.mark.parametrize(
+    "ending", ["it sends", "it has nothing", "it is retired", "its state is lost", "--done"]
+)
+def test_a_day_waits_for_each_ledger_of_its_tap(hosts, cluster, past_day, ending):
+    (one, two), at = hosts, ("--store", cluster.client_file)
+    one.work(Capture(start_s(past_day) + 100))
+    assert not is_signed(one, past_day) and "its sign-off waits" in one.notes[-1]
+    if ending == "it sends":
+        two.work(Capture(start_s(past_day) + 100, seed=1))
+    elif ending == "it has nothing":
+        two.work()
+    elif ending == "it is retired":
+        retire = f"tap retire {one.tap} --ledger {two.id}"
+        assert retire in run("status", past_day, *at).out and two.id in run("tap", "list", *at).out
+        taps = one.link.call(api.ListTaps())
+        assert any(retire in reason.message for reason in health._watchers(taps, 2**40))
+        run(*retire.split(), *at)
+    elif ending == "its state is lost":
+        shutil.rmtree(two.folder / "state")
+        two.start()
+        assert not is_signed(one, past_day)
+        two.work()
+    else:
+        run("send", "--tap", one.tap, "--done", past_day, *at)
+    assert is_signed(one, past_day)
+    one.link.publish(past_day)
+    told = run("stats", past_day, *at).err
+    assert ("has files of only 1 of its 2 writers" in told) == (ending != "it sends")
+
+
+@pytest.mark.parametrize("change", [api.Delete, api.WithdrawSignOff])
+def test_a_ledgers_sign_off_does_not_outlast_a_deletion_or_a_withdrawal(hosts, past_day, change):
+    one, two = hosts
+    one.work(Capture(start_s(past_day) + 100))
+    one.link.publish(past_day)
+    one.link.call(api.Delete(past_day) if change is api.Delete else change(one.tap, past_day), busy_s=60)
+    one.link.call(api.RetireWatcher(one.tap, two.id))
+    assert not is_signed(one, past_day)
+
+
+def test_ledgers_of_one_folder_replace_each_other_only_until_they_are_heard_again():
+    signers, (a, b, c) = (), (api.Signer(name, "host", ("folder",)) for name in "abc")
+    for one in a, b, c:
+        signers = with_signer(signers, one)
+        assert [known.id for known in signers] == [one.id]
+    for one in (a, b, c) * 2:
+        signers = with_signer(signers, one)
+    assert len(signers) == 3 and all(with_signer(signers, one) == signers for one in (a, b, c))
