@@ -335,3 +335,18 @@ def test_a_repeated_command_does_not_take_the_right_file_of_that_name(folder):
     assert folder.holds(RIGHT.cells() + OTHER.cells())
     folder.retract(file="east/wrong.pcap")
     assert folder.holds(RIGHT.cells())
+
+
+def test_a_file_that_one_day_has_retracted_is_not_passed_over_while_another_lacks_it(folder):
+    later = Traffic(NEXT, 200, 4)
+    folder.add("north/x.pcap", data := OTHER.pcap() + later.pcap()[24:])
+    folder.retract(NEXT, tap="north")
+    again = folder.add("north/x.pcap", data)
+    assert again.copies and not again.refused
+    delete(folder.out, DAY, DAY)
+    again = folder.add("north/x.pcap", data)
+    assert not again.copies and f"{DAY} lacks its packets" in str(again.refused)
+    folder.retract(NEXT, tap="north", undo=True)
+    folder.add("north/x.pcap", data)
+    folder.retract(NEXT, tap="north")
+    assert folder.holds(OTHER.cells()) and folder.holds(Counter(), NEXT)

@@ -324,3 +324,25 @@ def test_a_restore_takes_no_equal_file_that_only_the_other_history_knew_of():
         assert await packets(cluster) == 310
 
     simulate(scenario(), 0)
+
+
+def test_a_file_that_was_followed_past_midnight_is_left_out_once_both_days_have_retracted_it(tmp_path):
+    file = file_of(40, start_s=86400 - 150, packets=300, cells=5)
+
+    async def scenario():
+        cluster = Followed([file], tmp_path, [file], "abca", Settings())
+        await cluster.start_all()
+        cluster.judge.require, cluster.judge.on_ack = lambda *_: None, lambda *_: None
+        with closing((tap := cluster.taps[0]).chain):
+            for count in 200, 300:
+                tap.path.write_bytes((prefix := File(file.tap, file.packets[:count])).data)
+                append = tap.chain.cut(closed=True)
+                tap.chain.advance(append, await cluster.append(file.tap, file.name, append, prefix))
+        assert len(file.days) == 2
+        for day in file.days:
+            ledger = Ledger(one.record for one in await cluster.ask(api.ListReceipts(day)))
+            await cluster.ask(api.Retract(day, tuple(one.id for one in files_of(ledger))))
+        await asyncio.sleep(30)
+        assert isinstance(await cluster.send(file), Copy)
+
+    simulate(scenario(), 0)

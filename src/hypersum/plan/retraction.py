@@ -147,6 +147,34 @@ def require_unretracted(segment: Segment, day: Day, files: Iterable[Retracted]) 
             raise Busy(f"it begins like {file.tap}/{file.name}, which is being retracted from {day.day}")
 
 
+def barring(
+    segment: Segment, days: Iterable[tuple[Day, Iterable[Retracted]]]
+) -> tuple[Copy | None, set[str]]:
+    """If an upload is a retracted file, return why it is left out, and the days that have barred it.
+
+    The others are yet to say whether they lack it. A followed file's first day knows only a beginning of it.
+    """
+    errors = dict[str, Refused]()
+    for day, files in days:
+        try:
+            require_unretracted(segment, day, files)
+        except Refused as error:
+            errors[day.day] = error
+    copy = next((error for error in errors.values() if isinstance(error, Copy)), None)
+    if errors and not copy:
+        raise next(iter(errors.values()))
+    return copy, set(errors)
+
+
+def left_out(copy: Copy, lacking: Sequence[str]) -> Refused:
+    """Only a file that no day lacks may be left out of a sign-off."""
+    if not lacking:
+        return copy
+    return Refused(
+        f"{', '.join(lacking)} lacks its packets, but {copy}. Then send it, and retract it from there again"
+    )
+
+
 def require_not_grown(offer: Offer, day: str, new: Receipt, files: Iterable[Retracted]) -> Verdict | None:
     """Refuse an upload that begins with all of a retracted file of its tap, if its `new` receipt adds that.
 

@@ -28,7 +28,7 @@ from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part, ReceiptList
 from hypersum.plan.offers import stray_days
 from hypersum.plan.receipt import VOID, Receipt, Segment
-from hypersum.plan.retraction import require_not_grown, require_unretracted
+from hypersum.plan.retraction import barring, left_out, require_not_grown
 from hypersum.plan.stored import Stored
 from hypersum.plan.tracks import notices
 from hypersum.store import equals, layout, retractions
@@ -270,10 +270,13 @@ class DayIndex:
                 if not all(map(self.is_loaded, wanted())):
                     continue
                 check()
-                for name in () if offer.restored else (*names, *offer.chain_days):
-                    require_unretracted(offer.segment, self.day(name), self.retractions.of(name))
+                asked = () if offer.restored else (*names, *offer.chain_days)
+                copy, barred = barring(offer.segment, ((self.day(n), self.retractions.of(n)) for n in asked))
                 require_parent(offer, self._ledgers)
-                if away := self._passed_over(offer, names):
+                away = self._passed_over(offer, names) | barred
+                if copy and all(name in away or self.day(name).off_site for name in names):
+                    raise copy
+                if away:
                     offer = replace(offer, all_days=tuple(names))
                 around = {name: (self.day(name), self._ledgers[name]) for name in wanted()}
                 days = {name: (*around[name], own) for name, own in parts.items() if name not in away}
@@ -281,6 +284,10 @@ class DayIndex:
                 basis = self.basis(around)
                 decision = await judging.run(steps, still_holds, stint_s)
             stint_s *= 4  # A day that is compacted all the time mustn't put it off for ever.
+        if copy and decision.verdict.ack:
+            adding = (name for name, new in decision.receipts.items() if new.packets)
+            healing = decision.relocations if offer.segment.stored else ()  # A folder only notes the path.
+            raise left_out(copy, sorted({*adding, *healing}))
         for name, new in () if offer.restored else decision.receipts.items():
             if question := require_not_grown(offer, name, new, self.retractions.of(name)):
                 return question
@@ -299,8 +306,8 @@ class DayIndex:
             layout.receipt_key(name, self.day(name).receipts + 1): records.encode(receipt)
             for name, receipt in receipts.items()
         }
-        for name, (index, copy) in decision.relocations.items():
-            puts[layout.resent_key(name, index + 1)] = records.encode(copy)
+        for name, (index, resent) in decision.relocations.items():
+            puts[layout.resent_key(name, index + 1)] = records.encode(resent)
         size = sum(map(len, puts.values()))
         if (
             len(receipts) > 1 or size > FULL_BYTES
@@ -317,9 +324,9 @@ class DayIndex:
             resumes = day.withdrawals and receipt.covered_hours and not offer.restored
             self.remember(day.resumed_by(receipt.tap) if resumes else day)
             self.edits[name] += 1
-        for name, (index, copy) in decision.relocations.items():
+        for name, (index, resent) in decision.relocations.items():
             old = self._ledgers[name].receipts[index]
-            self._ledgers[name].relocate(index, copy)
+            self._ledgers[name].relocate(index, resent)
             if kept := self._kept.get(name):
                 kept.on_relocated(index, old)
             self.edits[name] += 1
