@@ -39,8 +39,8 @@ def test_versions_numbers_sign_offs_and_tokens_come_back_without_a_backup(start_
     cluster, day = start_cluster(6), Day(DAY)
     store = "--store", cluster.client_file
     with connect(cluster) as client:
-        for _ in range(2):
-            day.send(client, 4)
+        for count in 7, 1:  # Several late files might make several versions.
+            day.send(client, count)
             client.publish(DAY)
         client.call(api.SignOff("north", DAY))
         for name in "kept", "revoked":
