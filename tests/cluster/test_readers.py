@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import weakref
+from concurrent.futures import Future
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -86,6 +88,22 @@ def test_stalled_readers_of_a_whole_blob_hold_little_memory(node):
             reader.close()
 
     asyncio.run(scenario())
+
+
+def test_a_sent_piece_is_freed_though_its_thread_ends_before_it_is_waited_for():
+    """As on a node of one core. Only Python 3.14 and later then go on without a turn of the loop."""
+
+    def submit(work):
+        (done := Future()).set_result(work())
+        return done
+
+    async def scenario():
+        threads, pieces = SimpleNamespace(submit=submit), []
+        for _ in range(10):
+            pieces.append(weakref.ref(await replies._on(threads, lambda: memoryview(b"piece"))))
+        return sum(piece() is not None for piece in pieces)
+
+    assert asyncio.run(scenario()) <= 1
 
 
 def test_a_streamed_reply_is_what_the_disk_would_give_whole(node, tile):

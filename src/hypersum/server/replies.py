@@ -234,7 +234,10 @@ class Replies:
 
 
 async def _on(threads: ThreadPoolExecutor, work: Callable[[], T]) -> T:
-    return await asyncio.wrap_future(threads.submit(work))
+    """Python 3.14 doesn't suspend if the work has ended, and keeps each result until the loop's next turn."""
+    if (outcome := asyncio.wrap_future(threads.submit(work))).done():
+        await asyncio.sleep(0)
+    return await outcome
 
 
 def _part_of(data: bytes | memoryview, offset: int, size: int) -> memoryview:
