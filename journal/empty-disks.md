@@ -30,7 +30,7 @@ A folder is *empty* if it has no blob, has never followed a trusted catalog, and
 
 A refused node waits and doesn't exit, because its asking is how `status` and `health` know of it. So the disk is usually mounted over a running node. The node compares its folder's device and inode with those at its start before it names a blob, writes its label or records etcd's progress, and it exits at its next probe.
 
-An empty control node's etcd member still joins. It can't know that it is refused until a catalog answers, and the [gate](etcd-gate.md) already handles empty and old members.
+At first an empty control node's etcd member still joined ([no longer](#etcds-folders)). It can't know that it is refused until a catalog answers, and the [gate](etcd-gate.md) already handles empty and old members.
 
 We considered asking for the word whenever any other disk takes a known one's place. A catalog that has gone backwards would then refuse the very disk that could expose it, and damaged labels and swapped disks would each need an exception.
 
@@ -91,3 +91,40 @@ A *seat* is a node's folder, how far below its mount point that lies, and its pa
 The join, the election and the restore apply that, and so does the node's first heartbeat, since an older copy is sent the disk's. The only way round is another `--dir`, which can't be left lying about.
 
 The cost is a wait for a machine that has no mount where its forerunner, or a silent node, had one. Its log names both remedies.
+
+## The folder in the catalog
+
+Seats read the table of mounts, so they miss whatever that doesn't show: an old disk that is mounted in a new one's place, a link that leads elsewhere, and any node whose last start was under 0.10.0. A tester's scripts, which move folders, still lost two acknowledged files in each of three ways (K1003 to K1005).
+
+The catalog now lists each node's *tenure*: which folder it has, and since when. A folder serves if it is the one that is listed, or if its word is at least as new as each disk that it may stand for. Those are the nodes whose id, address or label it has, and otherwise every node that hasn't been heard since it started.
+A folder that has served keeps the date of its tenure as its word. So a catalog that has gone backwards admits the newer disk which can expose it, and a replaced disk never comes back unasked. That ends the objection above, that a word for every other disk would need exceptions.
+
+| What names a folder | Verdict |
+| --- | --- |
+| The device and the inode | A reboot renumbers devices |
+| The file system's id and the inode | XFS makes that id from the device's number |
+| The inode alone | Every ext4 disk's root is 2, so a copy from disk to disk would pass |
+| A check of the label against its own folder | The original that stays under the mount point passes it. Only the catalog knows which came last |
+| **The inode and its time of birth, in the catalog** | Chosen. One call to `statx` gives both, and no copy can set them |
+
+| How a word names the disk that it replaces | Verdict |
+| --- | --- |
+| By its id, as an option | Every script that declares a disk before its node starts would break |
+| A word for every new node too | The same for every script that sets up a site. While all known nodes answer, a newcomer can hide none of them |
+| **By its date** | Chosen. The earlier try compared it with one simulated date for all, and left restores out. A word that comes after a refusal now counts as newer whatever the clocks say, so a wrong clock costs one more command |
+
+Seats stay. They stop a word that is given on the bare folder by mistake, which no date can.
+
+With real mounts of ext4, XFS and Btrfs, six nodes that 0.10.0 had run were upgraded, started on renumbered devices, and booted bare with the control disks then mounted in all six orders. Three disks were then copied to new ones, and the old ones mounted again by mistake. Only the copies needed a command, and every packet was published.
+
+### etcd's folders
+
+Bare folders found an empty catalog, which is how a lost one is restored. A mounted member used to join it and set its own folder aside (O1005). It now waits unless that catalog has been founded or restored. No new founding begins while any present folder has served, and a member stops when most others run another founding.
+
+At first a bare member could still join the real catalog. The run with real mounts showed why it mustn't: at the next bare boot that copy voted as an old disk, beside one mounted member that had lagged. The mounted folder then held a commit that the new leader lacked, and could never follow it. So a member now asks the catalog whether its folder is its node's disk before it joins.
+
+### What remains
+
+- The first start under 0.11.0 takes the folder that it finds, if that has served. So upgrade with the disks mounted.
+- A copy of the whole device, as by `dd` or a snapshot, is the same folder, and counts as an old disk. So does a copy with an equal inode where the file system keeps no times of birth.
+- A new node that starts on a bare folder while all others run serves there. Its disk is refused when it is mounted later, and the log says to mount the old one.

@@ -69,9 +69,10 @@ def test_a_founding_needs_everybody_and_admits_only_those_who_waited():
     assert set(starters(adverts)) == {2}
 
 
-def test_rival_foundings_give_way_to_a_new_one():
+def test_no_folder_that_has_served_is_given_up_for_a_new_founding():
+    """One of them may be sound, and the other a bare mount point (O1005)."""
     for third in (EMPTY, at(0, "c"), at(5, "c")):
-        assert starters(waiting(at(687, "a"), at(946, "b"), third))[0].founding == "nonce 0"
+        assert not starters(waiting(at(687, "a"), at(946, "b"), third))
     # A founding that never served is no rival, so the one catalog isn't given up.
     decision = cold_start(0, waiting(at(687, "a"), at(0, "b"), at(0, "c")), 1e9)
     assert isinstance(decision, Wait) and "cluster restore" in decision.reason
@@ -175,7 +176,8 @@ def test_a_running_member_gives_way_only_to_a_majority_of_a_rival_history():
         assert gives_way(rival, went_on, went_on)
         assert not gives_way(rival, went_on, None)
         assert not gives_way(rival, went_on, went_on, None, None)
-        assert not gives_way(replace(rival, founding="another"), went_on, went_on)
+        assert gives_way(other := replace(rival, founding="another"), went_on, went_on)
+        assert not gives_way(other, went_on, None) and not gives_way(other, at(0), at(0))
     for same in replace(at(25), partial_starts=1), went_on, branched(60, "a@20", "b@50"):
         assert not gives_way(same, went_on, went_on)
 

@@ -132,14 +132,21 @@ def test_a_folder_from_an_earlier_founding_is_not_taken_for_this_one(tmp_path):
                 rig.start(*stopped)
                 await writer.check(rig)
 
-        # No two folders are of one founding, so a third begins, with an empty catalog.
+        # No two folders are of one founding, and none is given up. A third begins once they are deleted.
         rig.kill(0, 1, 2)
         rig.spoil(0, "old")
         rig.spoil(1, "empty")
-        last = rig.progress(2)
+        last = [rig.progress(member) for member in range(3)]
+        rig.start(0, 1, 2)
+        async with asyncio.timeout(60):
+            while "bring a folder back" not in rig.log(2):
+                await asyncio.sleep(0.1)
+        assert [rig.progress(member) for member in range(3)] == last
+        rig.kill(0, 1, 2)
+        for member in 0, 2:
+            rig.spoil(member, "empty")
         rig.start(0, 1, 2)
         assert [await rig.read(member) for member in range(3)] == [{}, {}, {}]
-        assert read_progress(rig.disk(2).with_suffix(".discarded")) == last
 
     under_writes(tmp_path, scenario)
 

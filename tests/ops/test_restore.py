@@ -115,8 +115,8 @@ def test_an_old_catalog_that_was_used_before_anyone_noticed_is_joined_with_the_t
         local.down(cluster.directory)
         shutil.copy(saved / catalog.name, catalog)
         for node in cluster.nodes[:3]:  # Or one of them might remember a later commit, and halt it.
-            shutil.rmtree(node.dir)
-            shutil.copytree(saved / "nodes" / node.id, node.dir)
+            subprocess.run(["find", node.dir, "-mindepth", "1", "-delete"], check=True)  # The folder stays.
+            shutil.copytree(saved / "nodes" / node.id, node.dir, dirs_exist_ok=True)
         with local_nodes(cluster.nodes[:3]):
             wait_for(
                 lambda: "3 nodes have not been heard" in client.call(api.GetStatus()).halted, "its doubt"

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -61,7 +62,7 @@ def test_a_word_under_a_real_mount_lets_no_node_in(start_cluster):
     shutil.rmtree(node.dir)
     run("cluster", "new-disk", node.dir)
     # The mount is in a namespace of its own, and ends with the node.
-    script = 'mount -t tmpfs disk "$0" && touch "$0/new-disk" && exec "$@"'
+    script = 'mount -t tmpfs disk "$0" && date -d "1 second" +%s > "$0/new-disk" && exec "$@"'
     if subprocess.run(["unshare", "--mount", "true"]).returncode:
         pytest.skip("it may not make a mount namespace")
     pid = spawn(["unshare", "--mount", "sh", "-c", script, node.dir, *node.command], node.log)
@@ -74,6 +75,52 @@ def test_a_word_under_a_real_mount_lets_no_node_in(start_cluster):
     health(*store, code=1, shows=lambda done: "folder of 3 is empty or unmounted" in done.out)
     wait_for(lambda: "lacks the mount that node 3 had" in node.log.read_text(), "it says why")
     assert not has_served(Path(node.dir))
+
+
+def test_up_starts_a_copy_of_the_whole_folder_but_not_of_one_disk(start_cluster):
+    cluster = start_cluster(3)
+    with connect(cluster) as client:
+        (day := Day(DAY)).send(client)
+    for folder in cluster.directory, Path(cluster.nodes[2].dir):
+        local.down(cluster.directory)
+        shutil.copytree(old := folder.rename(f"{folder}.old"), folder)
+        shutil.rmtree(old)
+        if folder != cluster.directory:
+            refusal = run("cluster", "up", "--dir", cluster.directory, "--detach", code=1).err
+            assert f"`hypersum cluster new-disk {folder} --used`" in refusal
+            run("cluster", "new-disk", folder, "--used")
+        with connect(local.up(cluster.directory)) as client:
+            client.publish(DAY)
+            day.check(client)
+
+
+@needs_etcd
+@pytest.mark.parametrize("turns", [[[0], [1], [2]], [[0], [1, 2]]], ids=["one by one", "two together"])
+def test_no_catalog_is_set_aside_for_that_of_bare_folders(start_cluster, turns):
+    cluster = start_cluster(4, "etcd")
+    with connect(cluster) as client:
+        (day := Day(DAY)).send(client)
+    local.down(cluster.directory)
+    for node in cluster.nodes[:3]:
+        unmount(node)
+    pids = [spawn(node.command, node.log) for node in cluster.nodes]
+    health("--store", cluster.client_file, code=2, shows=lambda done: "gone backwards" in done.out)
+    for turn in turns:
+        stop([pids[index] for index in turn])
+        for node in (cluster.nodes[index] for index in turn):
+            mount(node)
+            spawn(node.command, node.log)
+        if turn == [0]:
+            first = cluster.nodes[0].log
+            wait_for(
+                lambda log=first: re.search("nobody has founded|set aside", log.read_text()), "it decides"
+            )
+            assert not Path(cluster.nodes[0].dir, "etcd.discarded").exists()
+    run("cluster", "wait", "--store", cluster.client_file)
+    with connect(cluster) as client:
+        client.publish(DAY)
+        day.check(client)
+    assert not [node for node in cluster.nodes if Path(node.dir, "etcd.discarded").exists()]
 
 
 @needs_etcd
@@ -91,7 +138,8 @@ def test_control_nodes_wait_until_their_disks_are_mounted_over_them(start_cluste
     pids = [spawn(node.command, node.log) for node in cluster.nodes]
     if count == 1:
         health(*store, code=2, shows=lambda done: "folder of 0 is empty" in done.out)
-        wait_for(lambda: recorded(Path(bare[0].dir, "etcd")).revision > before[0].revision, "etcd serves")
+        wait_for(lambda: "not known to be its node's disk" in bare[0].log.read_text(), "etcd waits")
+        assert not Path(bare[0].dir, "etcd").exists()
     else:
         health(*store, code=2, shows=lambda done: "gone backwards" in done.out and "Mount any" in done.out)
         assert "is empty: mount its disk" in run("cluster", "restore", *store, code=1).err

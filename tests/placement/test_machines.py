@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.errors import Denied, HypersumError, Unavailable
 from hypersum.node.captures import Captures
+from hypersum.node.label import declare_new
 from hypersum.node.storage import Storage
 from hypersum.protocol import api
 from tests.placement.disks import (
@@ -159,6 +160,7 @@ def test_a_cloned_disk_says_why_it_is_refused_and_never_takes_over(tmp_path):
         with pytest.raises(HypersumError, match="is a copy of the disk of node 4"):
             site.boot(clone)
         clone.id = "other"
+        declare_new(clone.folder)
         await site.start(original)
         await site.start(clone)
         await until_exact(site)

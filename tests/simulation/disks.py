@@ -19,10 +19,10 @@ class _Word:
 
     is_given = True
 
-    def stat(self, follow_symlinks):
+    def read_bytes(self):
         if not self.is_given:
             raise FileNotFoundError
-        return self
+        return b"4e9"  # No disk is newer.
 
     def unlink(self, missing_ok):
         self.is_given = False

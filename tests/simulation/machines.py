@@ -88,6 +88,7 @@ def in_memory():
             patch("hypersum.node.storage.Cache", lambda disk, *rest: Cache(folders[disk], *rest))
         )
         stack.enter_context(patch.object(label, "durable", disks.durable))
+        stack.enter_context(patch.object(node, "place_of", lambda _: ""))
         stack.enter_context(patch("resource.getrusage", lambda _: usage))
         stack.enter_context(patch("shutil.disk_usage", lambda _: (2**40, 0, 2**40)))
         yield

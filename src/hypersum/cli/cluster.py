@@ -197,13 +197,19 @@ def grow(
 
 def new_disk(
     folders: Annotated[list[Path], typer.Argument(metavar="FOLDER...", help="As in each node's --dir.")],
+    used: Annotated[
+        bool, typer.Option("--used", help="They hold a node's data: a copy, or a disk that was replaced.")
+    ] = False,
 ) -> None:
-    """Let empty folders on this machine take the place of disks that are lost or replaced. It holds once."""
+    """Let folders on this machine take the place of disks that are lost, replaced or moved. It holds once."""
     from hypersum.node.label import declare_new, has_served
 
     # So a script that gave this word at every start would fail at the first ordinary one.
-    if used := next(filter(has_served, folders), None):
-        raise HypersumError(f"{used} is a disk that has served, and needs no such word: just start its node")
+    if not used and (served := next(filter(has_served, folders), None)):
+        raise HypersumError(
+            f"{served} is a disk that has served: just start its node. "
+            "Only if that waits, because this is a copy or was replaced, add --used"
+        )
     for folder in folders:
         declare_new(folder)
         note(f"{folder}: declared a new disk. Its node may be waiting already, or be started now.")

@@ -27,7 +27,8 @@ from hypersum.deploy.local_processes import (
 from hypersum.deploy.setup import CLIENT_FILE, CONFIG_FILE
 from hypersum.errors import HypersumError
 from hypersum.etcd import process as etcd_process
-from hypersum.node.label import declare_new, empty_remedies, has_served, is_declared_new
+from hypersum.node.label import declare_new, has_served, read_label, remedies, word_in
+from hypersum.node.tenure import place_of
 from hypersum.paths import exists, real_path
 from hypersum.protocol import api
 from hypersum.protocol.config import (
@@ -46,6 +47,7 @@ from hypersum.store import durable
 NODES_FILE = "cluster.json"
 STARTED_FILE = "started-with.toml"  # The config of the running nodes, since its own file may be edited.
 ZONES = "abc"
+PLACE_FILE = "cluster.place"  # Which folder this is, and so whether it has been copied.
 MAX_NODES = 4096
 STALLED_S = 120.0  # Without one more node coming up.
 
@@ -101,8 +103,8 @@ def up(
             )
         if control_nodes not in (None, 3, 5) or count < (control_nodes or 0):
             raise HypersumError(f"--control-nodes {control_nodes}: give 3 or 5, and at least as many nodes")
-        for index in range(earlier := len(addresses)):
-            _require_disk(_folder_of(directory, index))
+        earlier = len(addresses)
+        _require_disks(directory, [_folder_of(directory, index) for index in range(earlier)])
         addresses += [f"{HOST}:{port}" for port in free_ports(count - len(addresses))]
         config = _configure(directory, addresses, catalog, settings, control_nodes)
         running = {data: pid for pid, data in find_nodes(directory / CONFIG_FILE).items()}
@@ -129,10 +131,24 @@ def _folder_of(directory: Path, index: int) -> Path:
     return directory / "nodes" / str(index)
 
 
-def _require_disk(folder: Path) -> None:
-    """Refuse at once to start an earlier node on an empty folder, since it could only wait."""
-    if not (has_served(folder) or is_declared_new(folder)):
-        raise HypersumError(f"{folder} is empty, though its node had a disk: {empty_remedies(folder)}")
+def _require_disks(directory: Path, folders: list[Path]) -> None:
+    """Refuse at once to start earlier nodes on empty or copied folders, since they could only wait.
+
+    To start a copy of the whole cluster's folder is the word for the copies that are in it.
+    """
+    copies, place, noted = [], place_of(directory).encode(), directory / PLACE_FILE
+    for folder in folders:
+        if not (word_in(folder) or has_served(folder)):
+            raise HypersumError(f"{folder} is empty, though its node had a disk: {remedies(folder)}")
+        if (tenure := read_label(folder, None).tenure) and tenure.place != place_of(folder):
+            copies.append(folder)
+    if not exists(noted) or noted.read_bytes() != place:
+        for folder in copies:
+            declare_new(folder)
+        with durable.writing(noted) as file:
+            file.write(place)
+    if copies := [folder for folder in copies if not word_in(folder)]:
+        raise HypersumError(f"{copies[0]} is a copy of a node's disk: {remedies(*copies, has_served=True)}")
 
 
 def down(directory: Path) -> int:

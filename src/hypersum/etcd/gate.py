@@ -181,7 +181,10 @@ def replaced(adverts: Sequence[Advert | None]) -> set[int]:
 
 def is_outvoted(own: Progress, adverts: Sequence[Advert | None], members: int) -> bool:
     """Whether a majority has gone on without this member, which was cut off and never came to the gate."""
-    running = (a.progress for a in adverts if a and a.state == "running")
+    running = [a.progress for a in adverts if a and a.state == "running"]
+    foundings = Counter(one.founding for one in running if one.revision and one.founding != own.founding)
+    if any(count >= majority(members) for count in foundings.values()):
+        return True
     lines = Counter(one.branches for one in running if one.founding == own.founding)
     return any(
         count >= majority(members)
@@ -213,12 +216,11 @@ def _newest(me: int, adverts: Sequence[Advert | None]) -> Progress:
 def needs_founding(adverts: Sequence[Advert | None]) -> bool:
     """Whether all members are present, and have no catalog to continue.
 
-    Of rival foundings that each have a minority, nothing says which is the newest. The nodes halt the
-    cluster when they see the new, empty catalog.
+    A folder that has served may be the one sound disk beside bare mount points, so it is never given up.
     """
     present = present_in(adverts)
-    served = {advert.progress.founding for advert in present.values() if advert.progress.revision}
-    return len(present) == len(adverts) and not _holders(present, majority(len(adverts))) and len(served) != 1
+    served = any(advert.progress.revision for advert in present.values())
+    return len(present) == len(adverts) and not _holders(present, majority(len(adverts))) and not served
 
 
 def remembered(memory: Progress, adverts: Sequence[Advert | None]) -> Progress:

@@ -10,7 +10,7 @@ import contextlib
 import logging
 import secrets
 import subprocess
-from collections.abc import Callable, Container
+from collections.abc import Awaitable, Callable, Container
 from pathlib import Path
 from time import monotonic
 from typing import NoReturn
@@ -93,6 +93,8 @@ class EtcdMember:
         self.needs_workers: Callable[[], bool | None] = lambda: None  # As in `Progress`, if it knows.
         self.slow_nodes: Callable[[], Container[str]] = tuple
         self.require_disk: Callable[[], None] = lambda: None  # Raises if another is now at its path.
+        self.is_founded: Callable[[], Awaitable[bool]] | None = None  # The catalog that the others serve.
+        self.is_displacing: Callable[[], Awaitable[bool]] | None = None  # By that, it lacks its disk.
         self._needs_workers: bool | None = None  # Its latest answer.
         self._has_workers = False
         self._advert = Advert()
@@ -279,12 +281,26 @@ class EtcdMember:
                 and advert
                 and advert.state == "running"
             ):
+                await self._require_right_folder(founding := advert.progress.founding)
                 self._advert = Advert()  # No cold start may count on this member's staying out.
-                founding = advert.progress.founding
                 last = max(_running(adverts, founding), key=lambda p: (p.partial_starts, len(p.branches)))
                 peer_urls = await joining.prepare(self._members, via)
                 return Behind(founding, last.partial_starts, last.branches, peer_urls)
         raise Unavailable("their nodes don't answer")
+
+    async def _require_right_folder(self, founding: str) -> None:
+        """Bare mount points found a catalog too. A folder that has served isn't given up for that one.
+
+        Nor does a bare one get a copy of the real catalog, which would vote as an old disk at a later boot.
+        """
+        if self.is_displacing and await self.is_displacing():
+            raise Unavailable("its folder is not known to be its node's disk")
+        is_other = self._at_gate.revision and founding != self._at_gate.founding
+        if is_other and self.is_founded and not await self.is_founded():
+            raise Unavailable(
+                "they have another catalog than its own, which nobody has founded or restored; "
+                "mount their disks, or if those are lost, run `hypersum cluster restore`"
+            )
 
     async def _keep_recording(self, ended: asyncio.Event, version: tuple[int, ...]) -> None:
         """Note how far each member has come. Only what is on disk is advertised, or it would seem old."""

@@ -4,6 +4,7 @@ By that an old catalog is noticed, and a restore learns what it must bring back.
 """
 
 import asyncio
+import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
@@ -11,8 +12,9 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from hypersum.errors import Unavailable
-from hypersum.node.label import NEW_DISK_FILE, Disk, copy_refusal, is_declared_new, read_label, write_label
+from hypersum.node.label import NEW_DISK_FILE, Disk, copy_refusal, read_label, word_in, write_label
 from hypersum.node.signing import proof_in
+from hypersum.protocol.api.nodes import Tenure, Title
 from hypersum.protocol.messages import Echo, Heartbeat
 from hypersum.protocol.view import Grant, Tokens, View, revocations_in
 from hypersum.protocol.witness import NO_COMMIT, Lineage, Proof, Witness, witness_of
@@ -24,12 +26,22 @@ def _is_behind(saved: Disk, wanted: Disk) -> bool:
 
 class DiskMemory:
     def __init__(
-        self, folder: Path, cluster: str, node: str, proves: Callable[[Proof | None, Witness], bool]
+        self,
+        folder: Path,
+        cluster: str,
+        node: str,
+        proves: Callable[[Proof | None, Witness], bool],
+        place: str = "",
     ) -> None:
         self.folder, self._node, self._proves = folder, node, proves
         self.disk = read_label(folder, cluster)
         if self.disk.copy_of == node:
             raise copy_refusal(folder, node)
+        if not (tenure := self.disk.tenure) or tenure.place != place:
+            self.disk = replace(self.disk, tenure=(tenure := Tenure(place, time.time())), word_s=0)
+        self.tenure = tenure
+        self._word_s = self._given_s = 0.0  # The date that its word counts from, and the one in its file.
+        self.take_word()
         self.journal_blobs: Callable[[], Iterable[str]] = list  # Those on its disk.
         self.start_of: Callable[[str], bytes] = lambda _: b""  # Of one of those, as far as its proof.
         self.has_blobs: Callable[[], bool] = lambda: False
@@ -44,9 +56,15 @@ class DiskMemory:
         return self._noted.term_id if self._noted else ""
 
     @property
-    def is_empty(self) -> bool:
-        """Whether its folder may be a bare mount point: it has neither served nor been declared new."""
-        return not (self.disk.witness.commit or self.has_blobs() or is_declared_new(self.folder))
+    def title(self) -> Title:
+        return Title(bool(self.disk.witness.commit or self.has_blobs()), max(self.disk.word_s, self._word_s))
+
+    def take_word(self, refused_for_s: float = 0) -> None:
+        """One that comes after a refusal is newer than the disk which that named, whatever the clocks say."""
+        if (given_s := word_in(self.folder)) != self._given_s:
+            self._given_s, self._word_s = given_s, given_s and max(given_s, refused_for_s + 1)
+            self.tenure = replace(self.tenure, since_s=max(self.tenure.since_s, self._word_s))
+            self.disk = replace(self.disk, tenure=self.tenure)
 
     @property
     def revocations(self) -> set[Grant]:
@@ -107,7 +125,7 @@ class DiskMemory:
             of_halts = self._halts_beyond(tokens)
             self.disk = replace(self.disk, in_service=in_service, tokens=tokens, of_halts=of_halts)
         witness, seen = heartbeat.witness, self.disk.witness
-        self.disk = replace(self.disk, down=down)
+        self.disk = replace(self.disk, down=down, word_s=self.tenure.since_s)
         if witness.term_id != seen.term_id or witness.commit > seen.commit:
             self.disk = replace(self.disk, witness=witness, proof=heartbeat.proof)
             # A new term may begin by writing the last batch again, which its predecessor had acknowledged.
@@ -154,7 +172,7 @@ class DiskMemory:
 
     def _write_label(self, disk: Disk) -> None:
         write_label(self.folder, disk, self.require_disk)
-        if disk.witness.commit and not (self._saved and self._saved.witness.commit):
+        if disk.word_s >= self._word_s > 0:
             (self.folder / NEW_DISK_FILE).unlink(missing_ok=True)  # The word is used up.
 
     async def keep_saving(self) -> None:

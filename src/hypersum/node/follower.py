@@ -5,6 +5,7 @@ import logging
 import random
 import time
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import partial
 from heapq import nsmallest
 from pathlib import Path
@@ -16,11 +17,12 @@ from msgspec.structs import replace
 from hypersum.errors import Busy, Denied, HypersumError, Stale, Unavailable
 from hypersum.node.disk_memory import DiskMemory
 from hypersum.node.joining import ASKS_A_SECOND, ask_in_turn, pause_s
-from hypersum.node.label import empty_remedies, incarnation_of
+from hypersum.node.label import incarnation_of, remedies
 from hypersum.node.reach import Links, Voice, Way
 from hypersum.node.seat import lacks_mount_of, unmounted_text
 from hypersum.node.signing import Signing, view_digest
 from hypersum.node.team_heartbeats import TeamHeartbeats
+from hypersum.node.tenure import is_elsewhere, since_s
 from hypersum.node.transport import Peers, first_answer
 from hypersum.protocol import api
 from hypersum.protocol.config import DIGEST, ClusterConfig, host_of
@@ -64,8 +66,14 @@ class Follower:
         report: Callable[[], api.NodeReport],
     ) -> None:
         self._config, self._report = config, report
-        self.memory = DiskMemory(folder, config.name, me.id, lambda *both: self.signing.proves(*both))
-        self.me, self.peers = replace(me, disk=self.memory.disk.label(me.id)), peers
+        place = me.tenure.place if me.tenure else ""
+        self.memory = DiskMemory(folder, config.name, me.id, lambda *both: self.signing.proves(*both), place)
+        self.me, self.peers = (
+            replace(me, disk=self.memory.disk.label(me.id), tenure=self.memory.tenure),
+            peers,
+        )
+        self._began_s = monotonic()
+        self._refused_for_s = 0.0  # Since when the disk has served that its folder may not replace.
         peers.disk = self.me.disk
         self.is_hung: Callable[[], bool] = lambda: False  # Its disk.
         self.control_count, self.quorum = len(config.control), config.quorum
@@ -221,11 +229,15 @@ class Follower:
         # A deposed coordinator looks the same as a catalog that has gone backwards. It finds out
         # which it is when it tries to commit the halt.
         ahead, disk = self.memory.is_ahead_of(view.lineage, witness.term_id), self.memory.disk
+        if not ahead and view is not self.view and self._is_listed_elsewhere(view):
+            raise Unavailable(f"node {self.me.id} has a copy of its disk, which has yet to be admitted")
         if not ahead or (heartbeat.halted and not heartbeat.trusted):
             is_news = view is not self.view
             self._follow(heartbeat, view)
             if is_news and not heartbeat.trusted:
                 await self.memory.note_halt(heartbeat, view)
+        if not (heartbeat.trusted or self.is_hung()):  # A restore may wait for it.
+            self.take_word()
         echo = Echo(self._report(), 0, sent_s=running_s())
         if ahead:
             return self.memory.testimony(disk, echo)
@@ -233,6 +245,9 @@ class Follower:
             return replace(echo, term_id=self.memory.noted_term)
         self.memory.note(heartbeat, view, self.down)
         return replace(echo, of_halts=self.memory.disk.of_halts, keeps_proofs=bool(heartbeat.proof))
+
+    def _is_listed_elsewhere(self, view: View) -> bool:
+        return any(member.id == self.me.id and is_elsewhere(self.me, member) for member in view.members)
 
     async def answer(self, heartbeat: Heartbeat) -> Echo:
         return self.signing.sealed(await self.on_heartbeat(heartbeat), self.me.id, heartbeat)
@@ -325,6 +340,13 @@ class Follower:
                 )
             await asyncio.sleep(1.0)
 
+    def take_word(self) -> None:
+        """An operator may give it while the node waits."""
+        with suppress(OSError):
+            self.memory.take_word(self._refused_for_s)
+        if self.me.tenure != self.memory.tenure:
+            self.me, self._mislisted = replace(self.me, tenure=self.memory.tenure), True
+
     def cluster_size(self) -> int:
         """Return the most nodes that this one has heard of, or 0."""
         known = len(self.view.members) if self.view else self.memory.disk.in_service
@@ -354,7 +376,10 @@ class Follower:
         """Ask one control node, or an unlisted coordinator that it names, until there is no more need."""
         drain, address = None, control
         while self._is_adrift():
-            call = Join(self.me, restarted=self._joined_s is None, drain=drain, empty=self.memory.is_empty)
+            self.take_word()
+            call = Join(
+                self.me, self._joined_s is None, drain, self.memory.title, monotonic() - self._began_s
+            )
             try:
                 refusal = await ask_in_turn(self.peers, address, call, self.cluster_size())
             except Unavailable as error:
@@ -376,7 +401,7 @@ class Follower:
             if refusal.unmounted:
                 self.warn_of_folder(refusal.reason)
             elif refusal.displaced:
-                self.warn_of_empty_folder(refusal.displaced)
+                self.wait_for_word(refusal.displaced)
             if refusal.unmounted or refusal.displaced:
                 self._warn_s = monotonic() + WARN_S  # The standbys' refusals would only distract.
             elif monotonic() > self._warn_s:
@@ -387,10 +412,13 @@ class Follower:
             # Those that never hold back ask once a second, or eight of them would double the asking.
             await asyncio.sleep(pause_s(max(self._crowd(), min(self.cluster_size(), ASKS_A_SECOND))))
 
-    def warn_of_empty_folder(self, displaced: str) -> None:
+    def wait_for_word(self, displaced: api.Member) -> None:
         """Log, now and then, why this node waits."""
-        known, folder = f"the cluster knows a disk of node {displaced}", self.memory.folder
-        self.warn_of_folder(f"{folder} is empty, and {known}: {empty_remedies(folder)}")
+        self._refused_for_s = since_s(displaced)
+        folder, has_served = self.memory.folder, self.memory.title.has_served
+        what = "is a copy or an earlier disk" if has_served else "is empty"
+        known = f"may be in the place of the disk of node {displaced.id}"
+        self.warn_of_folder(f"{folder} {what}, and {known}: {remedies(folder, has_served=has_served)}")
 
     def warn_of_folder(self, reason: str) -> None:
         if monotonic() > self._warn_empty_s:

@@ -7,13 +7,10 @@ So the more they are, the longer each one waits. A new node learns how many from
 
 import random
 from collections import OrderedDict
-from collections.abc import Iterable
 
 from hypersum.errors import Denied
-from hypersum.node.label import incarnation_of
 from hypersum.node.transport import Peers, Unwelcome, peer_route
 from hypersum.plan import records
-from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Join, Refusal
 
 ASKS_A_SECOND = 40  # From all nodes together, to one control node.
@@ -35,15 +32,6 @@ class Crowd:
         while next(iter(self._asked_s.values())) < now_s - FORGET_S:
             self._asked_s.popitem(last=False)
         return Refusal(reason, crowd=len(self._asked_s))
-
-
-def displaced_by(member: Member, known: Iterable[Member]) -> str:
-    """Return the id of a known node that has another disk under this one's id or at its address, if any."""
-    for old in known:
-        is_here = old.id == member.id or (old.address == member.address and not old.drained)
-        if is_here and old.disk and incarnation_of(old.disk) != incarnation_of(member.disk):
-            return old.id
-    return ""
 
 
 def pause_s(nodes: int) -> float:

@@ -3,6 +3,7 @@
 import os
 import re
 import shlex
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -12,8 +13,9 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_hexdigest, xxh32_hexdigest
 
 from hypersum.errors import HypersumError
-from hypersum.paths import exists
+from hypersum.paths import ABSENT, exists
 from hypersum.plan.records import Versioned
+from hypersum.protocol.api.nodes import Tenure
 from hypersum.protocol.view import Tokens
 from hypersum.protocol.witness import Proof, Witness
 from hypersum.store import durable
@@ -22,7 +24,8 @@ from hypersum.store.folder import CATALOG_FILE
 
 DISK_FORMAT = 2
 LABEL_FILE = "disk.json"
-NEW_DISK_FILE = "new-disk"  # The operator's word that an empty folder may replace a known disk.
+NEW_DISK_FILE = "new-disk"  # The operator's word that the folder may replace a known disk, with its date.
+UNDATED_S = 1.0  # Release 0.10.0's word is empty, and replaces only the disks which that release listed.
 _CHECKSUM = re.compile(rb'(.*),"checksum":"(.{16})"}', re.DOTALL)  # Of all before it. Old labels have none.
 
 
@@ -40,6 +43,8 @@ class Disk(Struct, frozen=True):
     ] = ()  # Those of halted catalogs that revoked a machine, which no journal has.
     copy_of: str = ""  # A node that was found running on another copy of this disk.
     proof: Proof | None = None  # Of `witness`, at an enrolled site.
+    tenure: Tenure | None = None  # A copy's names the folder that it was made from.
+    word_s: float = 0  # As in `Title`. Once the folder has served, it outranks every earlier disk.
     format: int = DISK_FORMAT
 
     @property
@@ -67,24 +72,33 @@ def has_served(folder: Path) -> bool:
     return bool(read_label(folder, None).witness.commit or Blobs(folder).folders())
 
 
-def is_declared_new(folder: Path) -> bool:
-    return exists(folder / NEW_DISK_FILE)
+def word_in(folder: Path) -> float:
+    """Return when the folder was declared new, or 0."""
+    try:
+        return float((folder / NEW_DISK_FILE).read_bytes())
+    except ABSENT:
+        return 0
+    except ValueError:
+        return UNDATED_S
 
 
 def declare_new(folder: Path) -> None:
-    """Give the operator's word that an empty folder is no bare mount point: see journal/empty-disks.md.
+    """Give the operator's word that the folder is no bare mount point: see journal/empty-disks.md.
 
-    It lies on the very disk that it is about, and goes once that has served, so it approves no later loss.
+    It lies on the very disk that it is about, and replaces no disk that comes after it.
     """
     durable.make_folder(folder)
-    with durable.writing(folder / NEW_DISK_FILE):
-        pass
+    with durable.writing(folder / NEW_DISK_FILE) as file:
+        file.write(b"%r\n" % time.time())
+        os.fchmod(file.fileno(), 0o644)  # Root may give it, and the node's user reads it.
 
 
-def empty_remedies(folder: Path | None = None) -> str:
-    """Return what an operator can do about an empty folder, here or on another machine."""
-    command = f"`hypersum cluster new-disk {shlex.quote(str(folder)) if folder else 'FOLDER'}`"
-    return f"mount its disk, or if that is lost or replaced, run {command}" + " on its machine" * (not folder)
+def remedies(*folders: Path, has_served: bool = False) -> str:
+    """Return what an operator can do about folders that aren't their nodes' disks, here or elsewhere."""
+    words = f"{shlex.join(map(str, folders)) or 'FOLDER'}{' --used' * has_served}"
+    fate = "lost, replaced or moved here" if has_served else "lost or replaced"
+    where = " on its machine" * (not folders)
+    return f"mount its disk, or if that is {fate}, run `hypersum cluster new-disk {words}`{where}"
 
 
 def read_label(folder: Path, cluster: str | None) -> Disk:

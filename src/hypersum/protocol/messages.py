@@ -19,6 +19,7 @@ from hypersum.plan.stored import LeafEntry, Piece, Ref, Stored
 from hypersum.plan.task import Order, Result
 from hypersum.plan.thinning import Thinned, Thinning
 from hypersum.protocol.api import Call, Member, NodeReport, Signed
+from hypersum.protocol.api.nodes import Title
 from hypersum.protocol.uploads import Lease, OpenUpload
 from hypersum.protocol.view import Tokens
 from hypersum.protocol.witness import NO_COMMIT, Proof, Witness
@@ -187,7 +188,7 @@ class Refusal(Struct, frozen=True):
     rival: Member | None = None  # A running node that has the asker's id. Asking again won't help.
     drain: int | None = None  # The asker is draining. To end that, it must ask again and name this.
     coordinator: str = ""  # Its last known address, which the asker's settings may lack, as during a grow.
-    displaced: str = ""  # The node whose disk the asker's empty folder may not replace.
+    displaced: Member | None = None  # The node whose disk the asker's folder may not replace.
     unmounted: bool = False  # The asker's folder lacks a known node's mount, or a disk of its own.
 
 
@@ -196,7 +197,8 @@ class Join(Call[Refusal | None], frozen=True):
     member: Member
     restarted: bool
     drain: int | None = None  # From a refusal, which shows that this call was made since the drain began.
-    empty: bool = False  # As in `NodeReport`.
+    title: Title = Title()
+    age_s: float = 0  # Of the asker's run. A node that has been heard meanwhile is another one.
 
 
 class Sift(Call[list[LeafEntry]], frozen=True):

@@ -10,22 +10,26 @@ import random
 from collections.abc import Container, Sequence
 from functools import partial
 from itertools import chain
-from math import ceil
+from math import ceil, inf
 from time import monotonic
 
 from hypersum.control.state import events
 from hypersum.control.state.liveness import DOWN_MISSES, DOWN_S
+from hypersum.control.state.machine import MIGRATING
 from hypersum.control.state.pace import COMMITS_A_GAP
 from hypersum.control.state.term import Term
 from hypersum.errors import Unavailable
 from hypersum.node.follower import SURE_S, running_s
-from hypersum.node.joining import FORGET_S, displaced_by
+from hypersum.node.joining import FORGET_S
+from hypersum.node.label import remedies
 from hypersum.node.relay import RELAY_TRIES, is_mostly_silent
 from hypersum.node.seat import may_have_been, sharing_text, unmounted_text
 from hypersum.node.team_heartbeats import ECHO_S
+from hypersum.node.tenure import hidden_by, may_hide, since_s
 from hypersum.node.transport import first_answer
 from hypersum.plan.bands import TEAM
 from hypersum.protocol.api import Member
+from hypersum.protocol.api.nodes import Title
 from hypersum.protocol.messages import Heartbeat, HeartbeatTeam, Join, Refusal, TeamEchoes
 from hypersum.protocol.placement import Layout
 from hypersum.protocol.view import Grant
@@ -99,7 +103,7 @@ class Heartbeats:
         self._grants: tuple[Grant, ...] = ()
         self._regranted = 0, 0.0  # The first beat that had those, and its time.
         self._knocked_s: dict[str, float] = {}
-        self._empty_s: dict[str, float] = {}  # By node, when an empty folder last asked for its place.
+        self._empty_s: dict[str, float] = {}  # By node, when another folder last asked for its place.
         self._poor_relays: set[str] = set()  # Each found most of its team silent, when it last relayed.
         self._failed_relays: set[str] = set()  # The last call to each ended without an answer.
         self._overdue: set[asyncio.Task[TeamEchoes]] = set()  # Calls to relays that a beat went on without.
@@ -316,7 +320,7 @@ class Heartbeats:
     async def join(self, call: Join) -> Refusal | None:
         """Admit a node, unless a running one has its id. One whose address or disk it has is retired.
 
-        An empty folder takes no known disk's place, since that disk may only be unmounted.
+        No other folder takes a known disk's place unasked, since that disk may only be unmounted.
         Nor does a folder count as a disk while another of its service has the same file system.
         """
         state, member = self._state, call.member
@@ -328,9 +332,11 @@ class Heartbeats:
         if unmounted := await self._lacks_mount(member, [*filter(None, (before, *others))]):
             self._empty_s[unmounted] = monotonic()
             return Refusal(unmounted_text(member, unmounted), unmounted=True)
-        if call.empty and (displaced := displaced_by(member, filter(None, (before, *others)))):
-            self._empty_s[displaced] = monotonic()
-            return Refusal(f"an empty folder can't replace the disk of node {displaced}", displaced=displaced)
+        if displaced := await self._displaced(call, [*filter(None, (before, *others))]):
+            self._empty_s[displaced.id] = monotonic()
+            return Refusal(f"its folder can't replace the disk of node {displaced.id}", displaced=displaced)
+        if state.halted == MIGRATING and not before and call.title == Title(has_served=False):
+            return Refusal(f"its folder is empty, and a migration has yet to find every disk: {remedies()}")
         replaced = [old.id for old in others if not await self._answers(old.id)]
         if sharing := sharing_text(member, (m for m in state.members.values() if m.id not in state.down)):
             self._empty_s[member.id] = monotonic()
@@ -345,6 +351,22 @@ class Heartbeats:
             self._empty_s.pop(node, None)
         return None
 
+    async def _displaced(self, call: Join, claimed: Sequence[Member]) -> Member | None:
+        """Return a node whose disk the folder may hide. A catalog that is lost or old doesn't know."""
+        state, began_s = self._state, monotonic() - call.age_s
+        if not (state.is_trusted and state.founded):
+            return None
+        if claimed:
+            return next(iter(hidden_by(call.member, call.title, claimed)), None)
+        for old in sorted(
+            may_hide(call.member, call.title, state.members.values()), key=since_s, reverse=True
+        ):
+            _, echoed_s = self._echoed.get(old.id, (0, -inf))
+            heard_s = max(echoed_s - ECHO_S, self._knocked_s.get(old.id, -inf))
+            if heard_s < began_s and not await self._answers(old.id):
+                return old
+        return None
+
     async def _lacks_mount(self, member: Member, known: Sequence[Member]) -> str:
         """Return the node whose mount it lacks, if any. One that isn't `known` may be any silent node."""
         state = self._state
@@ -357,7 +379,7 @@ class Heartbeats:
         return next((m.id for m in may_have_been(member, state.members.values()) if m.id in state.down), "")
 
     def empty_disks(self) -> tuple[str, ...]:
-        """Return the nodes in whose place an empty folder has lately asked to join, and no disk answers."""
+        """Return the nodes in whose place another folder has lately asked to join, and no disk answers."""
         oldest_s, heard_s = monotonic() - FORGET_S, self._state.heard_s
         asked = sorted(self._empty_s.items())
         return tuple(node for node, at_s in asked if at_s > max(oldest_s, heard_s.get(node, oldest_s)))

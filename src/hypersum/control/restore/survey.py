@@ -16,6 +16,7 @@ from msgspec import structs
 from hypersum.control.nodes.disk_listing import list_blobs, list_folders
 from hypersum.control.nodes.heartbeat import Heartbeats
 from hypersum.control.restore.absent_nodes import Absence, absence, falls_short
+from hypersum.control.restore.folders import require_mounts, require_no_empty_folder
 from hypersum.control.restore.found_journal import FoundJournal
 from hypersum.control.restore.histories import FoundBatch, History, histories
 from hypersum.control.restore.merge_histories import Merged, joined, merge
@@ -30,14 +31,12 @@ from hypersum.control.restore.restored_tokens import (
 from hypersum.control.restore.spill import Layer, Spill, all_in, days_in
 from hypersum.control.state.catalog_proof import names_text, newest
 from hypersum.control.state.incomplete_days import DOUBT, Doubt
-from hypersum.control.state.machine import LINEAGE, State, speaks_truly
+from hypersum.control.state.machine import LINEAGE, speaks_truly
 from hypersum.control.state.tables import MEMBERS, TAPS, TOKENS, under
 from hypersum.control.state.term import Term
 from hypersum.control.state.unexplained_blobs import unexplained_entries
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.node.joining import ASKS_A_SECOND
-from hypersum.node.label import empty_remedies
-from hypersum.node.seat import may_have_been, unmounted_text
 from hypersum.periods import ranges_text
 from hypersum.plan import records
 from hypersum.plan.changes import in_turn
@@ -91,7 +90,7 @@ async def plan_restore(
     began_s, journal = monotonic(), FoundJournal(term, trust_unsigned=call.trust_unsigned)
     while True:
         await heartbeats.fresh()
-        _require_no_empty_folder(term.state)
+        require_no_empty_folder(term.state)
         try:
             findings = await _survey(term, call, backup, journal)
         except _Unlisted:  # A node that has just joined is asked only once a heartbeat has named it.
@@ -108,26 +107,6 @@ async def plan_restore(
             if late:
                 raise HypersumError(_refusal(findings))
         await asyncio.sleep(POLL_S)
-
-
-def _require_no_empty_folder(state: State) -> None:
-    """A lost catalog can't say which disks it knew, so any empty folder may be in the place of one."""
-    if empty := sorted(
-        node for node, report in state.reports.items() if report.empty and node not in state.down
-    ):
-        raise HypersumError(f"the folder of node {names_text(empty)} is empty: {empty_remedies()}")
-
-
-def _require_mounts(state: State, found: Sequence[History]) -> None:
-    """The present catalog has admitted any node, since only a lost one knows how each was mounted."""
-    running = [member for member in state.members.values() if member.id not in state.down]
-    for history in (one for one in found if not one.is_present):
-        known = list(under(history.entries, MEMBERS, api.Member))
-        if any(old.seat for old in known):
-            for member in running:
-                for old in may_have_been(member, known):
-                    if old.id == member.id or old.id not in state.members or old.id in state.down:
-                        raise HypersumError(unmounted_text(member, old.id))
 
 
 def _as_batch(layers: Sequence[Layer]) -> FoundBatch:
@@ -159,7 +138,7 @@ async def _survey(term: Term, call: api.Restore, backup: Sequence[Layer], journa
         foreign = {term_id for rival in rivals for term_id in rival.past.ends}
         ahead = {node: echo for node, echo in ahead.items() if echo.term_id not in foreign}
         entries |= unexplained_entries("the data of another founding of the cluster", below=commit)
-    _require_mounts(state, found)
+    require_mounts(state, found)
     # A disk of format 1 has seen no journal, so neither a backup nor a catalog can vouch for what it holds.
     unjournalled = [echo.witness for echo in ahead.values() if not echo.journalled]
     is_old = any(not any(history.past.includes(one) for history in found) for one in unjournalled)

@@ -29,6 +29,20 @@ class Seat(Struct, frozen=True, array_like=True):
         return self.folder == old.folder and self.inner != old.inner and now > then
 
 
+class Tenure(Struct, frozen=True, array_like=True):
+    """Which folder a node has. See `node/tenure.py`."""
+
+    place: str
+    since_s: float = 0  # When a node first started on it, or its last word was given if that is later.
+
+
+class Title(Struct, frozen=True, array_like=True):
+    """What entitles a folder to be a node's disk."""
+
+    has_served: bool = True  # It, or the folder that it was copied from.
+    word_s: float = 0  # It may replace the disks whose tenure had begun by then. 0: none.
+
+
 class Member(Struct, frozen=True):
     id: str
     address: str
@@ -46,6 +60,7 @@ class Member(Struct, frozen=True):
     seat: Seat | None = None
     role: Role = ""
     volume: str = ""  # Its file system, if no other node of its service may share that.
+    tenure: Tenure | None = None
 
     def __post_init__(self) -> None:
         if not self.machine:
@@ -113,7 +128,7 @@ class NodeReport(Struct, frozen=True, gc=False):
     volume_bytes: int = 0  # The size of its file system.
     unreached: tuple[str, ...] = ()  # The addresses of some nodes that are up, and that it can't call.
     unread_s: float | None = None  # It has read all its copies within this time, if it has since it started.
-    empty: bool = False  # Its folder has never been in service, and no operator has declared it new.
+    title: Title = Title()
 
     @property
     def is_stuck(self) -> bool:

@@ -1,0 +1,69 @@
+"""Which folder may be a node's disk. Any other stores nothing, since it would vanish under the right one.
+
+It is the very folder that the catalog lists, or has an operator's word that is newer than each disk that it
+may stand for. Files can be copied, and left under a mount, so they don't say which folder it is.
+See journal/empty-disks.md.
+"""
+
+import ctypes
+import os
+import struct
+from collections.abc import Iterable
+from pathlib import Path
+
+from xxhash import xxh3_64_hexdigest
+
+from hypersum.node.label import incarnation_of
+from hypersum.protocol.api.nodes import Member, Title
+
+_AT_FDCWD, _STATX_INO, _STATX_BTIME = -100, 0x100, 0x800
+_STATX = struct.Struct("=32xQ40xqI164x")  # The inode, and its birth in seconds and nanoseconds.
+
+
+def place_of(folder: Path) -> str:
+    """Name a folder by its inode and that one's birth, which no copy has and no reboot changes.
+
+    Devices are renumbered, and so are the ids of file systems such as XFS.
+    """
+    found, libc = ctypes.create_string_buffer(_STATX.size), ctypes.CDLL(None, use_errno=True)
+    if libc.statx(_AT_FDCWD, bytes(folder), 0, _STATX_INO | _STATX_BTIME, found):
+        raise OSError(code := ctypes.get_errno(), os.strerror(code), str(folder))
+    return xxh3_64_hexdigest(repr(_STATX.unpack(found.raw)).encode())
+
+
+def is_elsewhere(member: Member, old: Member) -> bool:
+    """Whether they are known to have different folders. Release 0.10.0 didn't note that."""
+    return bool(member.tenure and old.tenure and member.tenure.place != old.tenure.place)
+
+
+def since_s(old: Member) -> float:
+    return old.tenure.since_s if old.tenure else 0
+
+
+def claims(member: Member, known: Iterable[Member]) -> list[Member]:
+    """Return the known nodes whose id, address or label it has."""
+    disk = incarnation_of(member.disk)
+    return [
+        old
+        for old in known
+        if old.id == member.id
+        or (not old.drained and (old.address == member.address or incarnation_of(old.disk) == disk != ""))
+    ]
+
+
+def hidden_by(member: Member, title: Title, others: Iterable[Member]) -> list[Member]:
+    """Return those whose disks it may not replace, the newest first. None, if it has the disk of one."""
+
+    def is_own(old: Member) -> bool:
+        has_label = not old.disk or incarnation_of(old.disk) == incarnation_of(member.disk)
+        return not is_elsewhere(member, old) and (has_label or title.has_served)
+
+    if any(map(is_own, others := list(others))):
+        return []
+    barred = (old for old in others if not (title.word_s and title.word_s >= since_s(old)))
+    return sorted(barred, key=since_s, reverse=True)
+
+
+def may_hide(member: Member, title: Title, known: Iterable[Member]) -> list[Member]:
+    """For a folder that `claims` none. It may be in the place of any of these, unless that one runs."""
+    return [old for old in known if not old.drained and hidden_by(member, title, [old])]

@@ -1,0 +1,165 @@
+"""Only the folder that the catalog lists, or one with a newer word, is a node's disk. No mount shows it."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from hypersum.control.state.machine import MIGRATING
+from hypersum.errors import HypersumError
+from hypersum.node.label import NEW_DISK_FILE, declare_new
+from hypersum.node.tenure import place_of
+from hypersum.protocol import api
+from tests.placement.disks import until_exact
+from tests.placement.site import day_after, run
+from tests.simulation.loop import Process
+from tests.simulation.network import CATALOG, Records
+
+RENAMED = {"id": "new", "address": "new:1"}
+
+
+def other(machine):
+    return machine.folder.with_suffix(".other")
+
+
+def exchange(machine):
+    aside = machine.folder.rename(machine.folder.with_suffix(".aside"))
+    other(machine).rename(machine.folder)
+    aside.rename(other(machine))
+
+
+async def reboot(site, *machines, **changes):
+    site.stop(*machines)
+    for machine in machines:
+        exchange(machine)
+        vars(machine).update(changes)
+        site.boot(machine)
+    await asyncio.sleep(15)
+
+
+async def waiting(site):
+    return (await site.ask(api.NODES_ONLY)).empty_disks
+
+
+async def site_with(hidden, site):
+    """Return the last of four machines, which has that under its mount point."""
+    await site.found("aaa")
+    machine = site.machine("a")
+    declare_new(other(machine)) if hidden == "a word" else other(machine).mkdir()
+    await asyncio.sleep(1)
+    await site.start(machine)
+    await site.fill([-3])
+    if hidden in ("a copy", "the original"):
+        shutil.copytree(machine.folder, other(machine), dirs_exist_ok=True)
+    if hidden in ("the original", "a replaced disk"):
+        declare_new(other(machine))
+        await reboot(site, machine)
+    await site.fill([-2])
+    assert not await waiting(site)
+    return machine
+
+
+HIDDEN = "nothing", "a word", "a copy", "the original", "a replaced disk"
+
+
+@pytest.mark.parametrize("hidden", HIDDEN)
+@pytest.mark.parametrize("changes", [{}, RENAMED], ids=["same", "new id and address"])
+def test_another_folder_takes_nothing(tmp_path, caplog, hidden, changes):
+    async def scenario(site):
+        machine = await site_with(hidden, site)
+        await reboot(site, machine, **changes)
+        held = machine.blobs()
+        assert await waiting(site) == ("3",) and "in the place of the disk of node 3" in caplog.text
+        await site.fill([-1], sizes=[20])
+        assert machine.blobs() == held and not machine.host.node.follower.heartbeat
+        await reboot(site, machine)
+        assert not await waiting(site)
+        await until_exact(site, counts=None)
+
+    run(scenario, tmp_path, give_up_node_s=1000)
+
+
+@pytest.mark.parametrize("hidden", ["a word", "the original"])
+def test_a_word_while_it_waits_outranks_the_disk_whatever_the_clock_says(tmp_path, hidden):
+    async def scenario(site):
+        machine = await site_with(hidden, site)
+        for date in b"2", b"3":
+            await reboot(site, machine)
+            assert await waiting(site) == ("3",)
+            (machine.folder / NEW_DISK_FILE).write_bytes(date)
+            await asyncio.sleep(15)
+            assert not await waiting(site) and not (machine.folder / NEW_DISK_FILE).exists()
+        await until_exact(site, counts=None)
+
+    run(scenario, tmp_path)
+
+
+def test_a_new_node_waits_only_while_it_may_be_a_silent_one(tmp_path):
+    async def scenario(site):
+        *_, silent = await site.found("aaaa")
+        site.stop(silent)
+        ((new := site.machine("a")).folder / NEW_DISK_FILE).unlink()
+        site.boot(new)
+        await asyncio.sleep(15)
+        assert await waiting(site) == ("3",) and not new.host.node.follower.heartbeat
+        await site.start(silent)
+        await asyncio.sleep(5)
+        assert new.host.node.follower.heartbeat and not await waiting(site)
+
+    run(scenario, tmp_path)
+
+
+def test_an_unlisted_empty_folder_waits_during_a_migration(tmp_path):
+    async def scenario(site):
+        await site.found("aaa")
+        coordinator = (await site.coordinator()).host.node.election.coordinator
+        coordinator.term.state.halted = MIGRATING
+        ((new := site.machine("a")).folder / NEW_DISK_FILE).unlink()
+        site.boot(new)
+        await asyncio.sleep(15)
+        assert not new.host.node.follower.heartbeat
+        declare_new(new.folder)
+        await asyncio.sleep(5)
+        assert new.host.node.follower.heartbeat
+
+    run(scenario, tmp_path)
+
+
+def test_control_nodes_on_copies_do_not_admit_themselves(tmp_path):
+    async def scenario(site):
+        control = (await site.found("aaaa"))[:3]
+        await site.fill([-1])
+        for machine in control:
+            shutil.copytree(machine.folder, other(machine))
+        await reboot(site, *control)
+        assert not any(machine.host.node.election.coordinator for machine in control)
+        await reboot(site, *control[:2])
+        assert await waiting(site) == ("2",)
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize("hidden", HIDDEN[1:])
+def test_a_restore_waits_for_the_disk(tmp_path, hidden):
+    async def scenario(site):
+        machine = await site_with(hidden, site)
+        site.stop(*site.machines)
+        vars(site.stored).update(vars(Records(Process(CATALOG))))
+        exchange(machine)
+        await site.start(*site.machines)
+        with pytest.raises(HypersumError, match="in the place of the disk of node 3"):
+            await site.ask(api.Restore(without=5))
+        await reboot(site, machine)
+        assert [day.day for day in await site.ask(api.Restore())] == [day_after(-3), day_after(-2)]
+        await until_exact(site, counts=None)
+
+    run(scenario, tmp_path)
+
+
+def test_a_place_outlasts_a_move_and_a_change_of_mode_but_no_copy_has_it(tmp_path):
+    (folder := tmp_path / "a").mkdir()
+    place = place_of(folder)
+    (folder / "file").touch()
+    folder.chmod(0o700)
+    assert place_of(moved := folder.rename(tmp_path / "b")) == place
+    assert place_of(shutil.copytree(moved, folder)) != place
