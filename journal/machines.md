@@ -100,7 +100,7 @@ With machines of one, one and four disks, every new capture then lay on the larg
 
 | Option | Outcome |
 | --- | --- |
-| Never let a capture's copies share a machine | Not built. It is the simplest rule, but three machines would take no upload while one restarts. A capture from that time is lost only if the other two fail before the audit, which is a third fault |
+| Never let a capture's copies share a machine | Built later for three machines or more ([K1011](bugs/K1011.md)). It is the simplest rule, but three machines would take no upload while one restarts. A capture from that time is lost only if the other two fail before the audit, which is a third fault |
 | Refuse only a capture that lies on one machine | Not built. With one small machine full, captures would outlast one machine and not two, for good |
 | Share only for a machine that is away or out of reach | Chosen. Full machines stop the uploads as full nodes do, and the oldest published captures go |
 | Always judge the lack of room by machine | Not built. Two machines of three nodes stop with two full nodes each, and neither machine is then full, so nothing would ever go. Machines are judged only when enough nodes have room |

@@ -1,4 +1,4 @@
-"""Machines run several nodes each. A capture's copies share one only for as long as another is away."""
+"""Machines run several nodes each. A capture's copies share one only where there are just two."""
 
 import asyncio
 from contextlib import closing
@@ -8,7 +8,7 @@ import pytest
 
 from hypersum.control.audit.compare import Audit
 from hypersum.control.audit.room_estimates import would_make_room
-from hypersum.errors import DiskFull, HypersumError
+from hypersum.errors import Busy, DiskFull, HypersumError
 from hypersum.protocol import api
 from hypersum.protocol.config import Control
 from hypersum.protocol.messages import FoundCatalog, WantRoom
@@ -46,14 +46,22 @@ async def stop_one(site, machines):
     return away
 
 
+async def of_two(site):
+    """Return two machines, of which the second has no control node."""
+    first = await site.found("aaa", runs_on="m0")
+    second = await site.add("aaa", runs_on="m1")
+    await asyncio.sleep(60)
+    return first, second
+
+
 def test_a_live_tap_uses_a_machine_again_once_it_is_back(tmp_path):
     async def scenario(site):
-        away = await stop_one(site, await found(site, "aa aa aa"))
+        away = await stop_one(site, await of_two(site))
         slots = (await coordinator(site)).slots
         await asyncio.sleep(10)
-        assert machines_offered(slots) == 2
+        assert machines_offered(slots) == 1
         await site.start(*away)
-        assert machines_offered(slots) == 3
+        assert machines_offered(slots) == 2
 
     run(scenario, tmp_path, give_up_node_s=600)
 
@@ -61,26 +69,26 @@ def test_a_live_tap_uses_a_machine_again_once_it_is_back(tmp_path):
 @pytest.mark.parametrize("after_s", [0, 10])
 def test_a_file_that_is_sent_again_with_a_machine_away_keeps_its_copy_there(tmp_path, after_s):
     async def scenario(site):
-        machines = await found(site, "aa aa aa")
+        machines = await of_two(site)
         await site.send(capture(DAY, 0))
         await stop_one(site, machines)
         await asyncio.sleep(after_s)
         await site.send(capture(DAY, 0))
-        assert await machines_holding(site) == [3]
+        assert await machines_holding(site) == [2]
 
     run(scenario, tmp_path, give_up_node_s=600)
 
 
 def test_a_file_that_is_sent_again_with_a_machine_away_still_replaces_missing_copies(tmp_path):
     async def scenario(site):
-        machines = await found(site, "aa aa aa")
+        machines = await of_two(site)
         await site.send(capture(DAY, 0))
         await stop_one(site, machines)
         (blob,) = kept_captures(site)
         for node in sound_copies(site.running)[blob]:
             node.blobs()[blob].unlink()
         await site.send(capture(DAY, 0))
-        assert await machines_holding(site) == [2]
+        assert await machines_holding(site) == [1]
 
     run(scenario, tmp_path, give_up_node_s=600)
 
@@ -208,7 +216,7 @@ def test_of_two_machines_whose_clocks_differ_neither_is_taken_to_be_right(tmp_pa
     run(scenario, tmp_path)
 
 
-def test_a_full_machine_that_is_down_stops_no_upload(tmp_path):
+def test_a_full_machine_that_is_down_is_waited_for_and_not_called_full(tmp_path):
     async def scenario(site):
         *_, (small,) = await found(site, "aa aa a")
         small.foreign_bytes = small.capacity - small.used_bytes() - 2**20
@@ -218,11 +226,11 @@ def test_a_full_machine_that_is_down_stops_no_upload(tmp_path):
         assert small is not await site.coordinator()  # A new one would never have had its report.
         site.stop(small)
         await asyncio.sleep(30)
-        await site.send(capture(DAY, 0))
-        assert await machines_holding(site) == [2]
+        with pytest.raises(Busy, match="too few machines are up"):
+            machines_offered((await coordinator(site)).slots)
         small.foreign_bytes = 0
         await site.start(small)
-        await asyncio.sleep(60)
+        await site.send(capture(DAY, 0))
         assert await machines_holding(site) == [3]
 
     run(scenario, tmp_path, give_up_node_s=600)

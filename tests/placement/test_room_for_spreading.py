@@ -156,8 +156,8 @@ def test_blobs_are_listed_by_name_in_whatever_order_the_file_system_has_them(tmp
 
 def test_copies_that_had_to_share_a_machine_count_as_stored_for_a_compaction(tmp_path):
     async def scenario(site):
-        machines = await found(site, "aa bb cc")
-        site.stop(*machines[2])
+        machines = await found(site, "aaa aaa")
+        site.stop(*machines[1])
         await asyncio.sleep(15)
         await site.fill([-1], sizes=[20])
         node = await site.coordinator()

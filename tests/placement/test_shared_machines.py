@@ -76,17 +76,24 @@ def test_data_that_was_placed_by_node_moves_apart_and_the_truth_is_told_meanwhil
     run(scenario, tmp_path)
 
 
-def test_uploads_go_on_with_one_of_three_machines_off_and_are_spread_when_it_is_back(tmp_path):
+@pytest.mark.parametrize("give_up_node_s", [5, 600])
+@pytest.mark.parametrize("after_s", [0, 10])
+def test_a_file_waits_while_one_of_three_machines_is_off(tmp_path, give_up_node_s, after_s):
     async def scenario(site):
         machines = await found(site, "aaa bbb ccc")
         await site.fill([-2])
         site.stop(*machines[2])
-        await site.fill([-1])
+        await asyncio.sleep(after_s)
+        sending = asyncio.ensure_future(site.fill([-1]))
         await until_both_are(site, machines, 1)
+        await asyncio.sleep(30)
+        assert not (await site.ask(api.GetDay(day_after(-1)))).receipts
+        await site.publish(day_after(-2), api.Rebuild)
         await site.start(*machines[2])
+        await sending
         await until_both_are(site, machines, 2)
 
-    run(scenario, tmp_path, give_up_node_s=600)
+    run(scenario, tmp_path, give_up_node_s=give_up_node_s)
 
 
 def test_repairs_and_drains_keep_copies_on_different_machines(tmp_path):
@@ -159,13 +166,17 @@ def test_tiles_and_the_journal_stay_apart_when_nodes_refuse_them(tmp_path):
     run(scenario, tmp_path)
 
 
-def test_a_sender_that_cannot_reach_one_of_three_machines_is_sent_to_the_other_two(tmp_path):
+@pytest.mark.parametrize(("shape", "machines_used"), [("aaa aaa", 1), ("aaa bbb ccc", 3), ("aa bb cc aa", 3)])
+def test_a_sender_is_spared_a_machine_that_it_cannot_reach_only_if_the_rest_will_do(
+    tmp_path, shape, machines_used
+):
     async def scenario(site):
-        machines = await found(site, "aaa bbb ccc")
-        avoid = frozenset(node.id for node in machines[2])
+        machines = await found(site, shape)
+        avoid = frozenset(node.id for node in machines[-1])
         slots = (await site.coordinator()).host.node.election.coordinator.slots
         ((placement,),) = slots._place_runs(OpenUpload("tap", (1,), avoid=avoid))
         assert len(placement.targets) == 3
-        assert avoid.isdisjoint(target.node for target in placement.targets)
+        assert len({slots._state.members[one.node].machine for one in placement.targets}) == machines_used
+        assert avoid.isdisjoint(target.node for target in placement.targets) == (len(machines) != 3)
 
     run(scenario, tmp_path)

@@ -38,7 +38,7 @@ def obstacle(status: api.ClusterStatus, zone: str) -> str:
 
 def _can_upload(status: api.ClusterStatus, members: list[api.Member]) -> bool:
     layout, ids = Layout(status.roster.members), {member.id for member in members}
-    return layout.zoned and layout.is_safe([member for member in layout.ring if member.id in ids])
+    return layout.zoned and layout.may_acknowledge([member for member in layout.ring if member.id in ids])
 
 
 def _others(status: api.ClusterStatus, zone: str) -> list[api.Member]:
@@ -53,5 +53,5 @@ def _others(status: api.ClusterStatus, zone: str) -> list[api.Member]:
     if sum(member.control and member.id not in voteless for member in others) <= voters // 2:
         raise HypersumError(f"without zone {zone}, too few control nodes are left: stop its nodes one by one")
     if not _can_upload(status, others):
-        raise HypersumError(f"without zone {zone}, too few nodes or zones are left to take an upload")
+        raise HypersumError(f"without zone {zone}, too few machines or zones are left to take an upload")
     return others

@@ -49,7 +49,7 @@ class _Choice(NamedTuple):
     """The least is best."""
 
     avoided: int
-    doubled: int  # Copies that share a machine, although the cluster has enough.
+    doubled: int  # Copies that share a machine, although the cluster has two.
     copied: bool
     work: float
     draw: float  # Idle groups must all get their share, or a few slots grow too large to even out.
@@ -198,7 +198,9 @@ class Slots:
     ) -> list[str] | None:
         """Return a safe set of these slots of the group whose turn it is, if there is one."""
         chosen, members = self._state.layout.choose(slots, count, striped=striped), self._turns[-1]
-        if not chosen or not (avoid or self._state.full):
+        if not chosen or not (striped or self._state.layout.may_acknowledge([members[s] for s in chosen])):
+            return None
+        if not (avoid or self._state.full):
             return chosen
         group = [member for member in members.values() if member.state == "in"]
         full = [one.id for one in group if self._lacks_room(one.id, has_refused=one.id in avoid)]
@@ -219,7 +221,7 @@ class Slots:
                 ranks = {s: (rank[0], load(self._turns[-1][s]), rank[2]) for s, rank in ranks.items()}
             usable = sorted(ranks, key=ranks.__getitem__)
             for shards, striped in shapes:
-                # Copies had better share a machine than go to nodes that the sender can't reach.
+                # Of two machines, copies had better share one than go where the sender can't reach.
                 reached = [slot for slot in usable if not ranks[slot][0]] if avoid else []
                 chosen = self._best_of(reached, shards, avoid, striped=striped) if reached else None
                 chosen = chosen or self._best_of(usable, shards, (), striped=striped)
@@ -243,6 +245,9 @@ class Slots:
                     break
         if choices:
             return min(choices)
+        up = {member.machine for member in layout.ring if member.id not in state.down}
+        if len(up) < COPIES <= len(layout.machines):
+            raise Busy(f"too few machines are up for {copies} copies: see `hypersum health`")
         if state.full - state.down:
             raise DiskFull("too many disks are full: add nodes, or free space with `hypersum delete`")
         raise Busy(f"too few nodes are up for {copies} copies across zones: see `hypersum health`")
