@@ -1,6 +1,6 @@
 # C801: moving data apart can make a capture go one file sooner
 
-Status: narrowed, and still open by chance.
+Status: fixed. What was left was chance in its test.
 
 - **Found by** `test_uploads_get_the_room_that_they_would_have_had_and_then_go_on`. With its folders on ext4, the first capture went after 9 files, and after 10 with moving switched off. On tmpfs both runs took 12, with the same seed.
 - **Cause:** The full disk had given back every moved copy, so the first guess was wrong. But moves make commits, and the journal keeps each commit's batch until they reach 4 MiB. It took a tenth of these small disks, and up to 10 kB more after moves. Over seven seeds, moving cost a file three times and never gained one.
@@ -10,3 +10,5 @@ Status: narrowed, and still open by chance.
 - **Tests:** The same, unchanged and without its mark, and two beside it for the journal and the order.
 - **Limit:** The two runs still place the open day's tiles by chance, so their full disks differ by up to 2 kB either way, where a file takes 20.
 - **Seen again** at 6c569324, as 9 files against 10, and gone with the next change of schedule. The full disk held the same bytes of captures, leaves, tiles and lists in both runs, and no moved copy. It differed by 100 bytes of checkpoint and by one batch of 739, and was 13 bytes over. After the checkpoint, the open day's record went to the journal twice in one run and once in the other, and no batch told of a move. A second checkpoint just before a capture goes would win that kilobyte, but not the tiles' chance, so neither the system nor the test has changed. About one schedule in twenty should fail so (projected from 1 kB in 20).
+- **Seen a third time,** as 19 files against 20. The full disk again held no moved copy, and was 398 bytes over. The test compared two runs whose new tiles fall differently, in whole files, so it failed whenever that noise crossed a file's edge.
+- **The test now** looks at one run, and counts bytes: when the first capture goes, no full disk may hold any copy that moving brought it, and one of them must have had some. The old form let a loss of up to a file pass. It fails if moved copies are never given back. The test beside it still checks the journal's batches.

@@ -6,14 +6,13 @@ from unittest.mock import patch
 import pytest
 
 from hypersum.control.audit.copy_check import are_in_place
-from hypersum.control.state.spreading import SpreadingRoom
 from hypersum.control.upkeep.janitor import Janitor
 from hypersum.node.storage import Storage
 from hypersum.paths import listed
 from hypersum.store.blob_names import new_owner
 from hypersum.store.blobs import Blobs
 from tests.placement.disks import at_risk, promised, sound_copies
-from tests.placement.site import CAPACITY, STRIPED, day_after, run
+from tests.placement.site import CAPACITY, STRIPED, Site, day_after, run
 from tests.support.placement.room import DAY, expired, fill_to
 from tests.support.placement.shared_machines import found, on_disks, stated, until_both_are
 
@@ -107,10 +106,35 @@ def files_until_a_capture_goes(folder, shape, capacity=None):
 
 @pytest.mark.slow
 def test_uploads_get_the_room_that_they_would_have_had_and_then_go_on(tmp_path):
-    """That room depends on where the first files fell and on what a day stores, so it is measured too."""
-    with patch.object(SpreadingRoom, "spreads", lambda *_: False):
-        with_nothing_moved = files_until_a_capture_goes(tmp_path / "unmoved", "aa a a")
-    assert files_until_a_capture_goes(tmp_path / "moved", "aa a a") >= with_nothing_moved >= 9
+    """When the first capture goes, no full disk holds a byte that moving has brought it (C801)."""
+    expire, boot, before, kept = Janitor._expire, Site.boot, {}, []
+
+    def booting(site, machine):
+        before[machine] = machine.blobs().keys() if machine.host else set()  # As the upgrade finds it.
+        boot(site, machine)
+
+    def moved_to(machine):
+        stored = set().union(*before.values())
+        return {blob for blob in machine.blobs() if blob in stored and blob not in before[machine]}
+
+    async def scenario(site):
+        def noting(janitor, day):
+            full = [machine for machine in site.machines if machine.id in janitor._state.full]
+            kept.append(({machine: moved_to(machine) for machine in full}, site.sent[day_after(-1)] // 300))
+            expire(janitor, day)
+
+        await upgraded(site, "aa a a", 0.62)
+        await asyncio.sleep(60)
+        gained = {machine for machine in site.machines if moved_to(machine)}
+        with patch.object(Janitor, "_expire", noting):
+            while not await expired(site):
+                await site.fill([-1], sizes=[300])
+                await asyncio.sleep(25)
+        on_full_disks, files = kept[0]
+        assert on_full_disks.keys() & gained and not any(on_full_disks.values()) and files >= 9
+
+    with patch.object(Site, "boot", booting):
+        run(scenario, tmp_path, keep_captures_s=1e8)
 
 
 @pytest.mark.slow
