@@ -43,10 +43,16 @@ def test_health_is_not_ok_until_a_replaced_nodes_copies_are_back(tmp_path):
         things = await promised(site)
         site.destroy(dead)
         site.boot(new := site.machine("a", address=dead.address))
-        looks = 0
-        while at_risk(things, site.running):
+        looks, journal = 0, (await site.coordinator()).host.node.election.coordinator.journal
+
+        def is_at_risk():
+            """A checkpoint may take the place of the journal's blobs meanwhile."""
+            others = [one for one in things if not one[0][0].startswith("journal/")]
+            return at_risk([*others, *(((ref.blob,), 1) for ref in journal.refs())], site.running)
+
+        while is_at_risk():
             status = await site.ask(api.TROUBLES)
-            if any(member.id == new.id for member in status.roster.members) and at_risk(things, site.running):
+            if any(member.id == new.id for member in status.roster.members) and is_at_risk():
                 assert any(reason.level for reason in health.judge(status, [], 0))
                 looks += 1
             await asyncio.sleep(0.1)

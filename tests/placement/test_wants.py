@@ -27,6 +27,9 @@ def test_a_file_that_only_its_small_node_cannot_hold_costs_no_capture(tmp_path):
             machine.capacity = 4_200_000
         await site.fill([-2, -1], sizes=[8000])
         await asyncio.sleep(15)
+        async with asyncio.timeout(300):  # By chance, it may have got too much of those to take the leaves.
+            while small.used_bytes() > 700_000:
+                await asyncio.sleep(1)
         # Its other blobs may be moved to emptier disks, so these alone must leave too little for the file.
         await hold_leaves(site, small, max(500_000, 700_000 - small.used_bytes()))
         await asyncio.sleep(3)

@@ -24,7 +24,7 @@ from hypersum.protocol.uploads import Lease, OpenUpload
 from hypersum.protocol.view import Tokens
 from hypersum.protocol.witness import NO_COMMIT, Proof, Witness
 
-PROTOCOL = 7
+PROTOCOL = 8
 
 
 class Echo(Struct, frozen=True):
