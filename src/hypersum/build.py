@@ -38,6 +38,7 @@ from hypersum.work.folder_intake import take_in
 from hypersum.work.folder_rounds import DAMAGE, FolderRounds
 from hypersum.work.folder_sweep import sweep
 from hypersum.work.line import Line, Place
+from hypersum.work.scouts import Scouts
 from hypersum.work.site import all_of
 
 STDIN = Path("-")
@@ -319,7 +320,7 @@ class _Builder:
         # The largest go first, so that no core is left alone with one at the end.
         largest_first, all_bytes = sorted(captures, key=_size, reverse=True), sum(map(_size, captures))
         # More than there are workers, so that a core counts while other files' leaves wait for the disk.
-        counting, line = asyncio.Semaphore(2 * self.jobs + 16), Line()
+        counting, line, scouts = asyncio.Semaphore(2 * self.jobs + 16), Line(), Scouts(self.crew.search)
 
         async def count_file(
             path: Path, tap: str, name: str, place: Place, *, lasts: bool, insists: bool = False
@@ -331,18 +332,20 @@ class _Builder:
             try:
                 async with counting:
                     segment = await self.crew.take(job)
-                await place.wait()
-                for day in segment.days:
-                    await self._require_receipts(day)
-                ack = await take_in(
-                    segment,
-                    self.crew,
-                    self.index,
-                    self.writers,
-                    lasts=lasts,
-                    separate=self.separate,
-                    insists=insists,
-                )
+                with scouts.waiting(segment):
+                    await place.wait()
+                    for day in segment.days:
+                        await self._require_receipts(day)
+                    ack = await take_in(
+                        segment,
+                        self.crew,
+                        scouts,
+                        self.index,
+                        self.writers,
+                        lasts=lasts,
+                        separate=self.separate,
+                        insists=insists,
+                    )
             except Deposed:
                 raise
             except (NotFound, Unavailable) as error:

@@ -1,5 +1,6 @@
 """A file is judged as a whole: no verdict depends on its cuts, on midnight, on compaction or on pages."""
 
+import asyncio
 import os
 import random
 import subprocess
@@ -9,8 +10,10 @@ from itertools import pairwise
 
 import pytest
 
+from hypersum.build import build
 from hypersum.errors import CopiedAppend, Copy, Refused
 from hypersum.plan import guard, ledger
+from hypersum.work.crew import Crew
 from tests.capture import wire
 from tests.client.commands import cells_of, run, write
 from tests.client.copies import DAYS, with_days
@@ -232,3 +235,28 @@ def test_a_source_that_cannot_be_read_just_now_has_not_gone(tmp_path):
     assert done.returncode == 1 and "east/0.pcap can't be read: Permission denied" in done.stderr
     assert "is a copy" in run("build", part, "--out", store).err
     assert cells_of(store, DAYS[0]) == wire.cells(link(1200))
+
+
+def test_a_build_reads_a_long_file_once_for_all_the_short_ones_that_wait(tmp_path, monkeypatch):
+    async def search(crew, segment, index, query, search=Crew.search):
+        while len(taken) < len(paths):  # As a long reading would let them.
+            await asyncio.sleep(0.01)
+        readings.append(segment.name)
+        return await search(crew, segment, index, query)
+
+    async def take(crew, job, take=Crew.take):
+        taken.append(segment := await take(crew, job))
+        return segment
+
+    long, shorts = link(30_000), [link(2400, 1)[first : first + 120] for first in range(0, 2400, 120)]
+    paths = [write(tmp_path / f"east/{at}.pcap", wire.pcap(one)) for at, one in enumerate(shorts)]
+    paths += (
+        write(tmp_path / "daily/long.pcap", wire.pcap(long)),
+        write(tmp_path / "cases/cut.pcap", wire.pcap(long[500:600])),
+    )
+    taken, readings = [], []
+    monkeypatch.setattr(Crew, "search", search)
+    monkeypatch.setattr(Crew, "take", take)
+    assert len(build(paths, tmp_path / "store", jobs=1).copies) == 1
+    assert cells_of(tmp_path / "store", DAYS[0]) == wire.cells(merged(long, *shorts))
+    assert sum("long" in name for name in readings) <= 3  # The first may be early, and a proof takes one.

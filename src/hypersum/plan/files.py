@@ -53,11 +53,10 @@ class Times(NamedTuple):
 
     def crosses(self, other: "Times") -> bool:
         """One file may be cut out of the other's strays. But all of a writer's may have the same strays."""
-        pairs = (
-            *((self.main, its) for its in (other.main, *other.strays)),
-            *((own, other.main) for own in self.strays),
-        )
-        return any(own and its and own.crosses(its) for own, its in pairs)
+        ours, theirs = self.main, other.main
+        if ours and any(map(ours.crosses, filter(None, (theirs, *other.strays)))):
+            return True
+        return bool(theirs and any(map(theirs.crosses, self.strays)))
 
 
 def stray_runs(hours: Iterable[HourCount], main: Collection[int]) -> Iterator[tuple[list[int], Span]]:

@@ -1,6 +1,6 @@
 """What an uploader offers to its days, what they ask in return, and which receipts they show it."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 
 from msgspec import Struct
 
@@ -67,13 +67,3 @@ def is_kept(day: Day, ledger: Ledger, index: int, findings: Findings) -> bool:
     return (
         index >= day.expired and bool(segment.stored or segment.path) and segment.upload not in findings.gone
     )
-
-
-def left_elsewhere(segment: Segment, name: str, around: Around) -> Iterator[tuple[Day, Ledger, list[int]]]:
-    """Yield the receipts elsewhere of files that a deletion took from a day, unless it is one of those files.
-
-    Another form of such a file may date some packets otherwise, so it would not fit with what is left.
-    """
-    for day, ledger in (around[other] for other in around[name][0].neighbours if other in around):
-        if ledger.index_of(segment.key) is None:
-            yield day, ledger, [at for at in ledger.crossing if name in ledger.receipts[at].other_days]

@@ -16,6 +16,7 @@ from hypersum.store.blob_names import new_owner
 from hypersum.store.index import DayIndex
 from hypersum.work.crew import Crew
 from hypersum.work.intake import admit
+from hypersum.work.scouts import Scouts
 
 T = TypeVar("T")
 
@@ -23,6 +24,7 @@ T = TypeVar("T")
 async def take_in(
     segment: Segment,
     crew: Crew,
+    scouts: Scouts,
     index: DayIndex,
     writers: Mapping[str, int],
     *,
@@ -32,7 +34,10 @@ async def take_in(
 ) -> Ack:
     """A pipe's copy doesn't last, so it never takes the place of an earlier reading."""
     offer = partial(index.offer, writers=writers)
-    pieces, kinds = _Reading(segment, crew, lasts), WITH_TABLE if segment.pieces[0].table else ONLY_PACKETS
+    pieces, kinds = (
+        _Reading(segment, crew, scouts, lasts),
+        WITH_TABLE if segment.pieces[0].table else ONLY_PACKETS,
+    )
     ack = await admit(segment, pieces, offer, separate=separate, insists=insists, kinds=kinds)
     for day in ack.days if lasts else ():
         await _adopt_beginnings(segment, day, crew, index)
@@ -42,8 +47,8 @@ async def take_in(
 class _Reading:
     """The `Pieces` of a folder, as one new reading sees them."""
 
-    def __init__(self, segment: Segment, crew: Crew, lasts: bool) -> None:
-        self._segment, self._crew, self._lasts = segment, crew, lasts
+    def __init__(self, segment: Segment, crew: Crew, scouts: Scouts, lasts: bool) -> None:
+        self._segment, self._crew, self._scouts, self._lasts = segment, crew, scouts, lasts
 
     async def count(self, jobs: Sequence[Recount], prefix: str | None) -> list[Piece | None]:
         return await self._crew.count(jobs, prefix)
@@ -52,7 +57,7 @@ class _Reading:
         return await self._crew.identities(segment, index, after)
 
     async def search(self, segment: Segment, index: int, query: Query) -> bytes:
-        return await self._crew.search(segment, index, query)
+        return await self._scouts.search(self._segment, segment, index, query)
 
     async def read(self, segment: Segment, reader: Callable[[BinaryIO], T]) -> T:
         return await self._crew.read(segment, reader)
