@@ -150,6 +150,8 @@ def drawn(seed):
         "new_since": ["1d" if days == TWO else None],
     }
     options = {name: rng.choice(values) for name, values in some.items() if rng.random() < 0.45}
+    if options.get("service") == "tcp/30003" and not is_new:
+        options["service"] = "tcp/443"
     return days, options | ({"hour": None} if "service" in options and not is_new else {})
 
 
@@ -437,9 +439,9 @@ def test_a_day_on_which_a_destination_was_quiet_does_not_hide_its_other_days(sto
 
 @pytest.mark.parametrize(
     ("service", "told"),
-    [("tcp/1024", [OLD, MIXED]), ("udp/65535", [OLD, MIXED]), ("tcp/1023", []), ("icmp", [])],
+    [("tcp/1023", [OLD, MIXED]), ("udp/1", [OLD, MIXED]), ("tcp/0", []), ("udp/none", []), ("icmp", [])],
 )
-def test_readers_of_a_high_port_are_told_which_days_have_only_lower_ports(store, service, told):
+def test_readers_of_a_low_port_are_told_which_days_have_only_lower_ports(store, service, told):
     view = opened(store, f"{ONE}..{THIN}", service=service)
     notes = [note for note in view.notes() if note.kind == "lower_port"]
     assert [note.day for note in notes if note.is_doubt] == told
@@ -456,6 +458,8 @@ def test_readers_of_a_high_port_are_told_which_days_have_only_lower_ports(store,
         ("taps", lambda view: view.of_taps(["east"]).in_bytes()),
         ("taps", lambda view: table.rows(view, ["tap"], ["bytes"])),
         ("ports of both ends", lambda view: table.rows(view, ["ports"], ["bytes"])),
+        ("ports of both ends", lambda view: view.reading(service=7 << 17 | 1025)),
+        ("ports of both ends", lambda view: opened(view.source, ",".join(view.manifests), service="udp/65535")),
         ("services by hour", lambda view: view.reading(service=7 << 17).where(hours=(5,)).totals()),
         ("services by hour", lambda view: table.rows(view, ["service", "hour"], ["bytes"])),
         ("minutes", minutes_of),

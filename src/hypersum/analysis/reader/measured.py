@@ -16,6 +16,7 @@ from hypersum.analysis.reader.outline import Outline
 from hypersum.analysis.reader.sites import read_parts
 from hypersum.analysis.shared.recent import Recent
 from hypersum.analysis.shared.selection import Column, Selection
+from hypersum.analysis.shared.services import WELL_KNOWN_PORTS, port_of
 from hypersum.analysis.shared.threads import each
 from hypersum.capture.census import MEASURES, Kind
 from hypersum.errors import Busy, NotFound, Unavailable
@@ -47,13 +48,15 @@ def needs_of(chosen: Selection, day: str) -> list[str]:
     needs: list[str] = [chosen.column] * (chosen.column != "packets") + ["hours"] * has_hours
     if chosen.service is not None:
         needs += ["services", "services by hour"][: 1 + has_hours]
+    if port_of(chosen.service) >= WELL_KNOWN_PORTS:  # The lower port of its packets may be a client's.
+        needs.append("ports")
     return needs + ["taps"] * (bool(chosen.taps) and not chosen.is_of_all_packets)
 
 
 def wait_for(source: Source, manifest: Manifest, *, may_move: bool) -> Manifest:
     """Return the snapshot once no more of its columns are to come.
 
-    If it `may_move`, the first later one that has them will do.
+    If it `may_move`, the first later one of the day's same life will do. A publication's is a publication.
     """
     found, until_s = manifest, time.monotonic() + PATIENCE_S
     while may_come(found):

@@ -33,7 +33,7 @@ from hypersum.analysis.reader.measured import (
 from hypersum.analysis.reader.outline import Outline, fetch_summaries
 from hypersum.analysis.shared.rows import Rows, joined
 from hypersum.analysis.shared.selection import MAX_PERIODS, Column, Selection
-from hypersum.analysis.shared.services import is_high
+from hypersum.analysis.shared.services import port_of
 from hypersum.analysis.shared.threads import READERS, each
 from hypersum.analysis.shared.times import days_text, parse_since
 from hypersum.errors import HypersumError, NotFound
@@ -288,11 +288,11 @@ class View:
         return [note for note in earlier if note not in own] + sorted(own, key=attrgetter("day"))
 
     def _lower_ports(self) -> Iterator[Caveat]:
-        for day, manifest in self.manifests.items() if is_high(self.selection.service) else ():
+        for day, manifest in self.manifests.items() if port_of(self.selection.service) > 0 else ():
             if has_older_matrices(manifest):
-                text = f"{day} has only each packet's lower port, since a release before 0.10.0 counted it"
+                text = f"{day} has only each packet's lower port, since an earlier release counted it"
                 yield Caveat(
-                    day, "lower_port", f"{text}, so this service lacks its packets with any lower port"
+                    day, "lower_port", f"{text}, so this service lacks any packets with a lower port"
                 )
 
     def caveats(self) -> list[str]:

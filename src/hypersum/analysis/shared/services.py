@@ -10,6 +10,7 @@ PROTOCOLS = {
     **{51: "ah", 58: "icmpv6", 89: "ospf", 103: "pim", 112: "vrrp", 132: "sctp", 136: "udplite"},
 }
 WITH_PORTS = (6, 17, 33, 132, 136)
+WELL_KNOWN_PORTS = 1024  # Clients draw theirs from above these.
 NONE = "none"  # A port or a protocol that the packet doesn't show, as in a later fragment.
 
 
@@ -19,9 +20,9 @@ def service_text(service: int) -> str:
     return f"{name}/{NONE if port < 0 else port}" if protocol in WITH_PORTS else name
 
 
-def is_high(service: int | None) -> bool:
-    """Whether a service has a port that isn't well known, so that its clients' ports may be lower."""
-    return service is not None and service % (1 << PORT_BITS) - 1 >= 1024
+def port_of(service: int | None) -> int:
+    """Return a service's port, or -1 if it has none."""
+    return (service or 0) % (1 << PORT_BITS) - 1
 
 
 def parse_service(text: str) -> int:
