@@ -66,8 +66,15 @@ class Reader(Requester):
         return self._find(api.FindManifest(day, version, so_far))
 
     def next_measured(self, manifest: Manifest) -> Manifest:
-        """Return the first snapshot from this one on that has its bytes, or after a moment the newest."""
-        return self._find(api.FindManifest(manifest.day, None, True, (manifest.version, manifest.cutoff)))
+        """Return the first snapshot from this one on that has its bytes, or after a moment the newest.
+
+        It is of the day's same life, and a publication if this is one.
+        """
+        since = manifest.version, manifest.cutoff
+        found = self._find(api.FindManifest(manifest.day, None, not manifest.version, since))
+        if found.life != manifest.life:
+            raise NotFound(f"{manifest.day} has been deleted since it was opened: ask again")
+        return found
 
     def _find(self, call: api.FindManifest) -> Manifest:
         digest, manifest = next(iter(last := self._last_of(call.day)), (b"", None))
@@ -85,6 +92,7 @@ class Reader(Requester):
             writers=found.writers,
             measured=found.measured,
             table=found.table,
+            life=found.life,
         )
 
     def part(self, part: Part) -> bytes:

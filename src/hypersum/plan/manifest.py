@@ -165,7 +165,7 @@ class Drop(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Measured(Struct, frozen=True, omit_defaults=True):
-    """A snapshot's bytes and services, as releases 0.7.0 to 0.9.0 added them up. They are only read."""
+    """A snapshot's bytes and services, as releases 0.7.0 to 0.10.0 added them up. They are only read."""
 
     cutoff: int = 0
     roots: tuple[Part, ...] = ()  # A manifest for each of `MEASURES`, of the receipts up to that one.
@@ -230,6 +230,7 @@ class Manifest(Struct, frozen=True):
     merged: dict[str, dict[int, int]] = {}  # The same for `HourCount.merged`, by hour.
     retracted: tuple[Retracted, ...] = ()  # Every file that has ever been retracted from the day.
     table: Table | None = None  # Never stored: that of its `Snapshot`.
+    life: int = 0  # Never stored: a cluster's reader sets it. It changes when the day is deleted.
     # Only a table's own manifest has the next two.
     tap_names: tuple[str, ...] = ()  # From number 1 on.
     thinned: dict[str, Totals] = {}  # By tap, how far its tiles fall short of its receipts, modulo 2^64.

@@ -1,6 +1,6 @@
 """Finds what a snapshot stores beside its links, and says which parts of that a selection reads.
 
-A day has a table, which a cluster may add a little after the links. A day of releases 0.7.0 to 0.9.0 has a
+A day has a table, which a cluster may add a little after the links. A day of releases 0.7.0 to 0.10.0 has a
 matrix of bytes and one of services instead, and one that was added to since has all three. No other reader
 tells those apart.
 """

@@ -168,6 +168,7 @@ class Days:
             found.measured,
             writers=writers,
             table=found.table,
+            life=day.deleted,
         )
 
     async def list_receipts(self, call: api.ListReceipts) -> list[Listed]:

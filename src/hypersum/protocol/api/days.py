@@ -65,6 +65,7 @@ class Found(Part, frozen=True):
     manifest: bytes = b""
     writers: dict[str, int] = field(default_factory=dict)  # Of the taps that have several.
     table: Table | None = None
+    life: int = 0  # As in `DayStatus`.
 
 
 class Goal(Struct, frozen=True):
