@@ -1,6 +1,6 @@
 # B1103: a restore applied one history's retraction over another's equal file
 
-Status: fixed.
+Status: fixed in part. The reported case is open, as [E1102](E1102.md).
 
 - **Found by** a tester of `retract`, before its release.
 - **How it showed:** An old catalog retracted a file which, in the lost history, another tap had sent too and removed. The restore took its only copy.

@@ -8,7 +8,6 @@ from pathlib import Path, PurePosixPath
 from msgspec import Struct
 
 from hypersum.archive.reading import is_archive
-from hypersum.capture.names import text_of
 from hypersum.client.cluster import Cluster
 from hypersum.errors import HypersumError, NotFound
 from hypersum.paths import is_dir
@@ -119,16 +118,15 @@ def _choices(place: "_InFolder | _InCluster", day: str, *, undo: bool) -> Iterat
     ledger = Ledger(() if undo else place.receipts(day))
     for file, receipts in files_of(ledger).items():
         own = [one.segment for one in receipts]
-        paths = {f"{one.tap}/{one.name}" for one in own} | {text_of(one.origin) for one in own if one.path}
+        paths = {*(f"{one.tap}/{one.name}" for one in own), *file.paths}
         kin = (ledger.index_of(key) for one in own for key, _ in ledger.shared_with(one.key))
         others = (ledger.receipts[at].segment for at in kin if at is not None)
         shares_with = {one.key: f"{one.tap}/{one.name}" for one in others}
         yield _Choice(day, file, {one.id for one in own}, paths, shares_with, {one.key for one in own})
     for file in place.retracted(day):
         if not counts(ledger, file):
-            yield _Choice(
-                day, file, {file.receipt}, {f"{file.tap}/{name}" for name in (file.name, *file.other_names)}
-            )
+            names = (f"{file.tap}/{name}" for name in (file.name, *file.other_names))
+            yield _Choice(day, file, {file.receipt}, {*names, *file.paths})
 
 
 def _chosen(

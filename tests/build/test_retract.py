@@ -337,6 +337,16 @@ def test_a_repeated_command_does_not_take_the_right_file_of_that_name(folder):
     assert folder.holds(RIGHT.cells())
 
 
+def test_nor_one_that_has_come_at_the_same_path(folder):
+    folder.add("incoming/1.pcap", OTHER.pcap(), tap="wrong")
+    path = str(folder.path / "incoming/1.pcap")
+    assert [one.is_repeated for _ in range(2) for one in folder.retract(file=path)] == [False, True]
+    folder.add("incoming/1.pcap", (right := Traffic(DAY, 300, 5)).pcap(), tap="right")
+    with pytest.raises(HypersumError, match="2 files are called"):
+        folder.retract(file=path)
+    assert folder.holds(RIGHT.cells() + WRONG.cells() + right.cells())
+
+
 def test_a_file_that_one_day_has_retracted_is_not_passed_over_while_another_lacks_it(folder):
     later = Traffic(NEXT, 200, 4)
     folder.add("north/x.pcap", data := OTHER.pcap() + later.pcap()[24:])

@@ -308,6 +308,43 @@ def test_an_undo_waits_while_what_stays_retracted_would_strand_its_append(tmp_pa
     simulate(scenario(), 0)
 
 
+def test_a_restore_does_not_take_an_equal_file_that_came_after_a_retraction_was_called_off():
+    async def scenario():
+        cluster = await started()
+        cluster.judge.on_ack = lambda *_: None  # It goes by names.
+        await publish(cluster, [WRONG, FILES[0]], DAY)
+        ledger = Ledger(one.record for one in await cluster.ask(api.ListReceipts(DAY)))
+        with held_up():
+            ids = tuple(file.id for file in files_of(ledger) if file.name == WRONG.name)
+            await cluster.ask(api.Retract(DAY, ids, equal_too=True))
+            index = cluster.host(await cluster.coordinator()).node.election.coordinator.index
+            index.put(index.day(DAY).without_recount("the disks had no room"))
+        assert (await cluster.send(MISNAMED)).duplicate
+        await cluster.lose_the_catalog({})
+        await restored(cluster)
+        await asyncio.sleep(20)
+        await is_sound(cluster, 305)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="E1102: the history that stands has let the capture go")
+def test_nor_one_that_only_the_other_history_knew_of_once_the_retraction_has_ended():
+    async def scenario():
+        cluster = await started("abc" * 3)
+        cluster.judge.require, fork = lambda *_: None, Fork(cluster)
+        cluster.judge.on_ack = lambda *_: None
+        await fork.true_history([WRONG, FILES[0]])
+        await reach(cluster, await ask_to_retract(cluster))
+        await fork.side_history()
+        assert (await cluster.send(MISNAMED)).duplicate
+        await fork.restore()
+        await asyncio.sleep(20)
+        assert await packets(cluster) == 305
+
+    simulate(scenario(), 0)
+
+
 def test_a_restore_takes_no_equal_file_that_only_the_other_history_knew_of():
     async def scenario():
         cluster = await started("abc" * 3)

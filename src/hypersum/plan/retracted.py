@@ -25,6 +25,7 @@ class Retracted(Struct, frozen=True, omit_defaults=True, gc=False):
     is_old: bool = False  # Its `head` and its identity are those of format 1: see `OldDigest`.
     other_days: tuple[str, ...] = ()
     other_names: tuple[str, ...] = ()  # Under which it was read before.
+    paths: tuple[str, ...] = ()  # Where `build` read it.
     spared: tuple[bytes, ...] = ()  # The identities in its tap's other files that have its `start`.
     at_s: float = 0  # Of the operator's last word on it.
     life: int = 0  # The day's `deleted` at that time.

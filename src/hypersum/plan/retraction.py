@@ -11,6 +11,7 @@ from shlex import quote
 
 from msgspec.structs import replace
 
+from hypersum.capture.names import text_of
 from hypersum.errors import Busy, Copy, HypersumError, Refused
 from hypersum.plan import records, sifting
 from hypersum.plan.day import Day
@@ -79,6 +80,7 @@ def _file_of(receipts: Sequence[Receipt], alike: Iterable[Sequence[Receipt]]) ->
         is_old=bool(own.old),
         other_days=tuple(sorted(days.difference(*(one.days for one in segments)))),
         other_names=tuple(sorted({one.name for one in segments} - {own.name})),
+        paths=tuple(sorted({text_of(one.origin) for one in segments if one.path})),
         spared=tuple(one.segment.identity for other in alike if other is not receipts for one in other),
     )
 

@@ -80,15 +80,19 @@ async def owe_after_restore(index: DayIndex, now_s: float) -> None:
     for name in sorted(index.retractions.days):
         if not ((files := index.retractions.standing(name)) and index.day(name).receipts):
             continue
+        # Equal files may have come since, which no word of the operator's has given up.
+        was_called_off = bool(index.day(name).called_off) and not index.day(name).retracting
         try:
             if indexes_of(ledger := await index.ledger(name), files):
                 require_separable(index.day(name), ledger, files)
-                unasked = indexes_of(ledger, (file for file in files if not file.equal_too))
+                unasked = indexes_of(ledger, (file for file in files if was_called_off or not file.equal_too))
                 _require_none_resting(index, name, [ledger.receipts[at] for at in unasked])
                 index.put(owing(index.day(name), now_s))
         except (Unavailable, NotFound, Corrupt):  # Its receipts can't be read now.
-            if index.day(name).keeps_all:
+            if index.day(name).keeps_all and not was_called_off:
                 index.put(owing(index.day(name), now_s))
         except HypersumError as error:
             log.error("%s has a retracted file again: %s", name, error)
-            index.put(replace(index.day(name), doubtful=True))
+            if (day := index.day(name)).retracting:
+                day = day.without_recount("a restore has found that another file rests on it")
+            index.put(replace(day, doubtful=day.doubtful or not was_called_off))
