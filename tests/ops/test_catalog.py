@@ -13,6 +13,7 @@ import uuid
 import pytest
 
 from hypersum.errors import Corrupt, InvariantError, Unavailable
+from hypersum.store import etcd
 from hypersum.store.catalog import HEAD, MAX_COMMIT_BYTES, MAX_COMMIT_KEYS
 from hypersum.store.sqlite import SqliteCatalog
 from tests.ops.etcd_rig import Rig, needs_etcd
@@ -59,6 +60,33 @@ def test_pages_from_any_key_on_give_every_record_once_and_end_when_they_have_eno
         assert found == entries and len(sizes) > 5 and min(sizes[:-1]) >= 100
 
     run(test)
+
+
+@needs_etcd
+def test_paging_through_etcd_does_not_count_all_the_keys_for_each_page(tmp_path, monkeypatch):
+    days = [f"20{year}-{month:02}-{day:02}" for year in (20, 21) for month in range(1, 11) for day in (1, 2)]
+    entries, counted = {f"r/{day}/{at:03}": bytes(83) for day in days for at in range(100)}, []
+
+    def parse(data, usual=etcd._parse_range):
+        counted.append((page := usual(data)).remaining)
+        return page
+
+    async def read(catalog):
+        await commit(catalog, entries)
+        found, start = {}, ""
+        while page := await catalog.read_from(start, 1):
+            found, start = found | page, max(page) + "\0"
+        await catalog.close()
+        return found
+
+    monkeypatch.setattr(etcd, "_parse_range", parse)
+    monkeypatch.setattr(etcd, "FIRST_PAGE_KEYS", 20)
+    monkeypatch.setattr(etcd, "HEDGE_S", etcd.LONGEST_HEDGE_S)
+    with Rig(tmp_path, members=1) as rig:
+        rig.start(0)
+        asyncio.run(rig.all_serving())
+        assert asyncio.run(read(rig.catalog())).keys() == {*entries, HEAD}
+    assert sum(counted) < 15 * len(entries)  # With one range it is 100 times.
 
 
 def test_a_commit_needs_the_current_head_and_may_be_repeated(run):

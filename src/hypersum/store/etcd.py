@@ -6,6 +6,7 @@ attempt stays open. A paused member or leader then costs a fraction of a second 
 
 import asyncio
 import itertools
+import re
 import ssl
 from collections.abc import Callable, Mapping, Sequence
 from math import inf
@@ -148,7 +149,15 @@ class EtcdCatalog:
         return await self._read(_span(prefix), inf)
 
     async def read_from(self, start: str, enough_bytes: int) -> dict[str, bytes]:
-        return await self._read(_span("") | {"key": NAMESPACE + start.encode()}, enough_bytes)
+        """For each page, etcd goes through all the keys that are left in its range. So that is kept short:
+        it ends with the day, then the month, the year and the kind of the key at which it starts.
+        """
+        found, key = dict[str, bytes](), NAMESPACE + start.encode()
+        for length in *reversed([match.end() for match in re.finditer("[/-]", start)]), 0:
+            if (wanted := enough_bytes - size_of(found)) > 0:
+                span = _span(start[:length]) | {"key": key}
+                found, key = found | await self._read(span, wanted), span["range_end"]
+        return found
 
     async def _read(self, span: Json, enough_bytes: float) -> dict[str, bytes]:
         for _ in self._addresses:
