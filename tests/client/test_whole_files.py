@@ -130,6 +130,19 @@ def test_a_followed_file_stays_one_once_nothing_is_left_to_compact():
     with_days(scenario)
 
 
+@pytest.mark.parametrize("cut", [slice(600, 605), slice(595, 600)], ids=["after", "before"])
+def test_a_slice_next_to_midnight_is_a_copy_though_its_sources_appends_part_just_there(cut):
+    async def scenario(days):
+        await follow(days, packets, 200)
+        await days.commits.flush()
+        await days.take_over()
+        with pytest.raises(Copy):
+            await days.send(wire.pcap(packets[cut]))
+
+    packets = link(1200, start_us=MIDNIGHT_US - 60 * US)
+    with_days(scenario)
+
+
 @pytest.mark.parametrize("early", [50, 1150])
 def test_a_files_short_part_is_compared_with_another_taps_copy(early):
     async def scenario(days):

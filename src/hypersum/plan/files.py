@@ -72,14 +72,16 @@ def times_of(hours: Collection[HourCount], main: Collection[int]) -> Times:
     return Times(time_of(real, ()), [span for _, span in stray_runs(hours, main)])
 
 
-def days_beside(number: int) -> list[str]:
+def _days_beside(number: int) -> list[str]:
     return [day_of(24 * other) for other in (number - 1, number + 1) if 0 <= other <= LAST_DAY]
 
 
 def days_in_doubt(segment: Segment) -> list[str]:
     """Return the days that may be needed to tell whether a followed file crosses an upload by a second."""
-    hours = (h for h in segment.census.hours if h.last_s % DAY_S < 2 or h.first_s % DAY_S >= DAY_S - 2)
-    return sorted({name for hour in hours for name in days_beside(hour.epoch_hour // 24)})
+    hours = segment.census.hours
+    before = (hour.last_s // DAY_S - 1 for hour in hours if hour.last_s % DAY_S < 2)
+    after = (hour.first_s // DAY_S + 1 for hour in hours if hour.first_s % DAY_S >= DAY_S - 2)
+    return [day_of(24 * number) for number in sorted({*before, *after}) if 0 <= number <= LAST_DAY]
 
 
 class File:
@@ -203,7 +205,7 @@ def _kin(one: Counted, around: Around) -> list[Counted]:
         day, ledger = around[name := waiting.pop()]
         places = ledger.with_start(segment) if segment.start else [ledger.index_of(segment.key)]
         own = [Counted(day, ledger, at) for at in places if at is not None]
-        named = set(days_beside(number_of(name)) if own else ())
+        named = set(_days_beside(number_of(name)) if own else ())
         for receipt in (each.receipt for each in own):
             parent = receipt.segment.parent
             named.update(receipt.other_days, dict(parent.days) if parent else ())

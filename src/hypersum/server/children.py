@@ -34,6 +34,7 @@ from hypersum.server.links import (
     SharedBlobs,
     awake,
 )
+from hypersum.server.long_steps import tell_of_long_steps
 from hypersum.server.node import BACKLOG, DISK_THREADS, ROUTINE_S, Node, start
 from hypersum.server.routes import Routes
 
@@ -130,6 +131,7 @@ async def _serve(node: Node, front: ProcessLink, child: Child, children: Sequenc
         group.create_task(_pause_with_the_front(child))
         group.create_task(node.keep_indexes())
         group.create_task(memory.give_back())
+        group.create_task(tell_of_long_steps())
         while True:
             await asyncio.sleep(ROUTINE_S)
             node.blobs.tell_if_hung()
