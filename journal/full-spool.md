@@ -19,6 +19,12 @@ The recorder used to become tcpdump. It could have stayed so, with a child that 
 
 With a look for room four times a second, 45 of 500 packets that began in the moment of its return were missed, which is 0.36 s. It now looks twenty times a second.
 
+## Which file gives way
+
+The first rule let the largest closed, acknowledged file of a full disk go at once. A tester showed that this takes the live file of a writer behind a file server, when something else fills the disk for six seconds ([W1103](bugs/W1103.md)). So it needs a sign that the writer has moved on: a later empty file, which tcpdump makes at its next rotation and the recorder makes at once. A writer that leaves none must not stop the tap for good, so its file goes once the disk has been full for five minutes if it is torn, and for a day otherwise.
+
 ## What is left
+
+A pause that is too short for a gap is told to no reader ([W1102](bugs/W1102.md)).
 
 With libpcap 1.10.1, by its source, tcpdump goes on writing after a torn record if room returns before the next look. That file would be refused, and hold its day. This was not run.

@@ -5,14 +5,18 @@
 import errno
 import os
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
 from hypersum.errors import HypersumError
 from hypersum.tap.disk import room
-from hypersum.tap.disk.facts import Stamp
+from hypersum.tap.disk.facts import IDLE_S, Stamp
+from hypersum.tap.keeping import SILENT_S
 from hypersum.tap.removal import remove_sent
+from tests.client.commands import run, write
 from tests.support.client.rotations import bring, covering, spool  # noqa: F401
+from tests.support.client.watcher import MONDAY
 
 
 def is_full_beyond(monkeypatch, spool, size):
@@ -28,14 +32,29 @@ def test_the_latest_file_goes_from_a_full_disk_but_only_once_it_is_closed_and_ac
     is_full_beyond(monkeypatch, spool, 1)
     spool.up = False
     bring(spool, "flood.pcap", -600, -500)
-    assert spool.names() == ["flood.pcap"] and spool.watcher.is_full("east")
+    spool.add("next.pcap", b"")
+    assert spool.watcher.is_full("east")
     assert sum("disk is full" in note for note in spool.notes) == 1
     with (spool.folder / "flood.pcap").open("ab"):
         spool.up = True
         spool.wait()
-        assert spool.names() == ["flood.pcap"]
+        assert spool.names() == ["flood.pcap", "next.pcap"]
     spool.wait()
-    assert spool.names() == [] and not spool.watcher.is_full("east")
+    assert "flood.pcap" not in spool.names() and not spool.watcher.is_full("east")
+
+
+@pytest.mark.parametrize(("cut", "patience_s"), [(0, SILENT_S), (9, IDLE_S)])
+def test_a_file_with_no_later_one_outlasts_a_disk_that_is_full_for_a_while(
+    spool, monkeypatch, cut, patience_s
+):
+    spool.add("live.pcap", (data := covering(-600, -500))[: len(data) - cut])
+    spool.wait(2 * SILENT_S)
+    is_full_beyond(monkeypatch, spool, 1)
+    spool.wait(patience_s - 10)
+    assert spool.names() == ["live.pcap"]
+    for _ in range(2):
+        spool.wait(10)
+    assert spool.names() == []
 
 
 def test_the_latest_file_stays_if_the_earlier_ones_make_room(spool, monkeypatch):
@@ -65,3 +84,17 @@ def test_a_sent_file_that_finds_no_room_for_a_new_name_is_emptied(tmp_path, monk
         else:
             assert not remove_sent(path, Stamp.of(path.stat()))
     assert path.read_bytes() == (data if obstacle else b"")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W1102: the pause is too short for a gap")
+def test_readers_are_told_of_a_short_pause_after_a_torn_file(tmp_path):
+    write(tmp_path / "east/1.pcap", covering(-600, -500)[:-9])
+    write(tmp_path / "east/2.pcap", covering(-498, -1))
+    write(tmp_path / "east/0.pcap", covering(-3600, -601))
+    run("build", tmp_path / "east", "--out", tmp_path / "store")
+    assert "may be incomplete" in run("top", MONDAY, "--hour", 23, "--store", tmp_path / "store").err
+
+
+def test_a_disk_is_full_for_root_too_once_others_can_write_no_trial_file(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "statvfs", lambda _: SimpleNamespace(f_blocks=2048, f_bavail=3, f_frsize=1024))
+    assert room.is_full(tmp_path)

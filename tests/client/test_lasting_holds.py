@@ -147,3 +147,12 @@ def test_a_token_that_stays_refused_ends_the_watcher_though_some_steps_hear_noth
             monkeypatch.setattr(tap.watcher, "_step", refuse if step % 2 else lambda: None)
             tap.now_s += 1
             tap.watcher.step()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K1084: nothing shows what it was")
+def test_an_unreadable_file_that_was_no_capture_holds_nothing_once_it_has_gone(tap, closed_names):
+    closed_names.add("core")
+    put(tap.folder / "core", b"no capture" * 100, NOON_S)
+    tap.wait()
+    (tap.folder / "core").unlink()
+    assert signs_off(tap)

@@ -115,6 +115,12 @@ def test_an_interface_is_locked_under_any_name_but_only_in_its_own_network(tap):
     tap.record(["unshare", "--net", "sh", "-c", f'{LINK} && exec "$@"', "sh", *recording("/run/second")])
 
 
+def test_the_lock_of_release_0_10_0_keeps_a_recorder_from_starting(tap):
+    tap.run("install", "-d", "-o", "daemon", SPOOL)
+    refused = tap.run("flock", "/run/hypersum-eth0.lock.pcap", *recording(SPOOL), check=False)
+    assert "another writer" in refused.stderr
+
+
 def test_a_folder_that_its_user_cannot_reach_is_refused(tap):
     tap.run("sh", "-c", f"install -d -o daemon {SPOOL} && chmod 700 /run/disk")
     assert "daemon can't write there" in tap.run(*recording(SPOOL), check=False).stderr

@@ -14,7 +14,7 @@ import socket
 import stat
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from itertools import count
 from pathlib import Path
@@ -78,6 +78,8 @@ class Recorder:
         folder, network = self.folder.stat(), Path("/proc/self/ns/net").stat()
         locks = (
             _hold(f"interface-{network.st_ino}-{self._index()}", f"the interface {self.interface}"),
+            # Release 0.10.0 locks the name alone, which other networks may have too.
+            _hold(socket.if_indextoname(self._index()), f"the interface {self.interface}", fcntl.LOCK_SH),
             _hold(f"folder-{folder.st_dev}-{folder.st_ino}", f"into {self.folder}"),
         )
         uploading = list(own_addresses.connected_to(self.ports))
@@ -118,7 +120,11 @@ class Recorder:
         if self._is_full():
             began_s = time.monotonic()
             on_note(f"{self.folder}: its disk is full, so NOTHING IS RECORDED until there is room")
+            # By this empty file the watcher knows that the one before it is finished, and may make room.
+            empty = self.folder / f"{self.interface}-{secrets.token_hex(6)}.pcap"
             while self._is_full():
+                with suppress(OSError), self._as_user():
+                    empty.open("xb").close()
                 time.sleep(ROOM_S)
             on_note(f"{self.folder}: there is room again, after {time.monotonic() - began_s:.0f} s")
 
@@ -169,11 +175,11 @@ class Recorder:
             raise HypersumError(f"there is no interface {self.interface!r}: `ip link` lists them") from None
 
 
-def _hold(name: str, what: str) -> int:
+def _hold(name: str, what: str, kind: int = fcntl.LOCK_EX) -> int:
     # AppArmor closes an inherited file that the profile doesn't allow, and Debian's allows tcpdump any .pcap.
     descriptor = os.open(LOCKS / f"hypersum-{name}.lock.pcap", os.O_RDWR | os.O_CREAT, 0o600)
     try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        fcntl.flock(descriptor, kind | fcntl.LOCK_NB)
     except BlockingIOError:
         raise HypersumError(f"another writer records {what}, and both would count: stop it first") from None
     return descriptor

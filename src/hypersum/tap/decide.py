@@ -4,7 +4,7 @@
 
 - A day is signed off only while no record that is owed, and nothing half copied, may have packets of it.
 - A file is removed only if it is acknowledged and closed, its writer has begun another, and no other
-  cluster's watcher waits for it. On a full disk no writer can begin another, so that isn't waited for.
+  cluster's watcher waits for it. On a full disk an empty file will do for that other.
   If any of them asks, it also waits for an archive, while there is room.
 """
 
@@ -47,7 +47,7 @@ class Facts:
     )  # The last day on which files came to each.
     wanted: Container[Path] = ()  # The files that another cluster's watcher has yet to send.
     room: Mapping[Path, tuple[int, int]] = field(default_factory=dict)  # By folder, its disk and free bytes.
-    full: Container[Path] = ()  # The real folders whose disks are.
+    full_for_s: Mapping[Path, float] = field(default_factory=dict)  # By real folder, if its disk is.
     unarchived: Collection[Path] = ()  # The files that wait for an archive, of this cluster or another.
     is_another_blind: bool = False  # One of the tap's other watchers is: see `state.py`.
     reached: str = ""  # The latest day in which an acknowledged file has ended.
@@ -159,7 +159,7 @@ def _removals(book: Book, facts: Facts, policy: Policy, now_s: float) -> Iterato
             kept |= keeping.before_pauses(files, facts.room, now_s)
         inputs = {uncompressed_name(file.path) for file in files if file.is_open}  # A compressor's.
         due = [file for file in due if file.path not in inputs]
-        kept -= keeping.giving_way([file for file in due if file.folder in facts.full], kept)
+        kept = keeping.on_full_disks(due, files, kept, facts.full_for_s) if facts.full_for_s else kept
     for file in (file for file in due if file.path not in kept):
         is_confirmed = not is_watching or 0 <= now_s - file.confirmed_s <= CONFIRMED_S
         yield Remove(file, is_confirmed, file.path in facts.unarchived)

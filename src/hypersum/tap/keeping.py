@@ -12,7 +12,7 @@ from pathlib import Path
 
 from hypersum.capture.sample import US
 from hypersum.periods import DAY_S
-from hypersum.tap.disk.facts import LATE_S
+from hypersum.tap.disk.facts import IDLE_S, LATE_S
 from hypersum.tap.file import UNSENT, File, State
 from hypersum.tap.rotations import captures_in, may_be_latest, span_of
 
@@ -62,15 +62,33 @@ def _is_next(file: File) -> bool:
     return file.state in UNSENT and not (file.is_open or file.retry_s)
 
 
-def giving_way(files: Collection[File], kept: Collection[Path]) -> set[Path]:
-    """Return the largest of a full disk's acknowledged files, unless others are about to make room.
+def on_full_disks(
+    due: Collection[File], files: Collection[File], kept: set[Path], full_for_s: Mapping[Path, float]
+) -> set[Path]:
+    """Return which files stay if some folders' disks have been full for so long, in the place of `kept`.
 
-    No writer can add to it there, and while it stays all later packets are lost.
+    No later file can get a packet there, so an empty one shows that a writer has moved on. Some writers
+    leave none, but only a torn record. One file gives way at a time, and none if others are to make room.
     """
-    filled = [file for file in files if file.stamp.size]
-    if not filled or any(file.path not in kept and not file.retry_s for file in filled):
-        return set()
-    return {max(filled, key=lambda file: (not file.retry_s, file.stamp.size)).path}
+    empty = {file.folder: file for file in sorted(files, key=_written_ns) if not file.stamp.size}
+    kept = kept | {file.path for folder, file in empty.items() if folder in full_for_s}
+    filled = [file for file in due if file.stamp.size and file.folder in full_for_s]
+    if any(file.path not in kept and not file.retry_s for file in filled):
+        return kept
+
+    def is_finished(file: File) -> bool:
+        is_torn, later = file.ack and file.ack.cut_short, empty.get(file.folder)
+        has_next = later and _written_ns(later) >= file.stamp.modified_ns
+        return bool(has_next) or full_for_s[file.folder] >= (IDLE_S if is_torn else SILENT_S)
+
+    largest = max(
+        filter(is_finished, filled), key=lambda file: (not file.retry_s, file.stamp.size), default=None
+    )
+    return kept - {largest.path} if largest else kept
+
+
+def _written_ns(file: File) -> int:
+    return file.stamp.modified_ns
 
 
 def for_archive(files: Collection[File], room: Mapping[Path, tuple[int, int]]) -> set[Path]:

@@ -70,7 +70,7 @@ class Spool(Driver):
         self._owed: dict[Path, tuple[File, str]] = {}  # The unfinished files, as the books last heard.
         self._sight_of = lru_cache(maxsize=1024)(sight_of)
         self._has_scanned = False
-        self._full: set[Path] = set()  # Real folders, at the last scan.
+        self._full: dict[int | None, tuple[Path, float]] = {}  # By disk, a real folder and since when it is.
         for tap in filter(None, {sender.tap, *self.presence.claim.taps, *self._old_notes.own_taps()}):
             self.book(tap)
 
@@ -304,21 +304,27 @@ class Spool(Driver):
     def _note_room(self) -> None:
         """Only the folders that changed last can be a recorder's, and one of them stands for its disk."""
         latest = map(self.real_folder, self.scanner.changed_last(ASKED_FOLDERS))
-        self._full = set(
-            filter(room.is_full, {_disk_of(folder): folder for folder in [*latest][::-1]}.values())
-        )
-
-    def _full_folders(self, book: Book) -> set[Path]:
-        if not (disks := set(map(_disk_of, self._full))):
-            return set()
-        own = {folder for folder, tap in self._taps_by_folder.items() if tap == book.tap}
-        return {
-            one for one in own.union(file.folder for file in book.here.values()) if _disk_of(one) in disks
+        disks = {_disk_of(folder): folder for folder in [*latest][::-1]}
+        self._full = {
+            disk: self._full.get(disk, (folder, self.clock()))
+            for disk, folder in disks.items()
+            if room.is_full(folder)
         }
 
+    def _full_folders(self, book: Book) -> dict[Path, float]:
+        if not self._full:
+            return {}
+        own = {folder for folder, tap in self._taps_by_folder.items() if tap == book.tap}
+        found = {
+            one: self._full.get(_disk_of(one)) for one in own.union(it.folder for it in book.here.values())
+        }
+        return {folder: self.clock() - full[1] for folder, full in found.items() if full}
+
     def remove(self, effect: Remove) -> bool:
-        self._full.clear()  # The next scan will tell.
-        return super().remove(effect)
+        is_gone = super().remove(effect)
+        if effect.file.stamp.size:
+            self._full.clear()  # The next scan will tell.
+        return is_gone
 
     def is_full(self, tap: str) -> bool:
         return bool(self._full_folders(self.books[tap]))
@@ -329,7 +335,9 @@ class Spool(Driver):
         notes |= {
             f"sign-offs wait for {path}, which {why}" for path, why in waiting.items() if why != VANISHED
         }
-        notes |= {f"{folder}: its disk is full, so packets are being lost" for folder in self._full}
+        notes |= {
+            f"{folder}: its disk is full, so packets are being lost" for folder, _ in self._full.values()
+        }
         for note in sorted(notes - self._notes):
             self.sender.on_note(note)
         self._notes = notes
@@ -338,7 +346,7 @@ class Spool(Driver):
     def facts(self, book: Book) -> Facts:
         facts = super().facts(book)
         facts.reached, facts.active_s = self.moving.reached(book.tap), self.moving.active_s(book.tap)
-        facts.full = self._full_folders(book)
+        facts.full_for_s = self._full_folders(book)
         if days := unsigned(book, before=day_at(self.clock())):
             facts.missing_disks = dict(self._missing_disks(book, days[0]))
             facts.is_another_blind = self.presence.is_another_blind(book.tap)

@@ -23,10 +23,10 @@ def refuses_a_file(folder: Path) -> bool:
 
 
 def shows_no_room(folder: Path) -> bool:
-    """Whether its disk has no block left, but for any that are reserved for root."""
+    """Whether its disk has room for hardly more than that trial, but for what is reserved for root."""
     with suppress(OSError):
         disk = os.statvfs(folder)
-        return bool(disk.f_blocks) and not disk.f_bavail
+        return bool(disk.f_blocks) and disk.f_bavail * disk.f_frsize < 2 * len(_BLOCK)
     return False
 
 
