@@ -11,7 +11,7 @@ About twenty bugs of the taps had one cause: what a watcher couldn't see was tak
 | In an attribute of each file | That changes the file's change time, by which every ledger knows it |
 | In a hidden folder that anybody may write to | **Chosen.** The state folder keeps its claim too, for a spool that is read-only or that `rsync --delete` clears |
 
-The proofs beside a claim are digests of eight bytes, written in place with 4 KiB to spare. Replacing the list would need room, so two clusters on a full spool would wait for each other for ever. A watcher keeps the list only once another has asked, so a tap of one cluster pays a listing of three names for each scan.
+The proofs beside a claim are digests of eight bytes, written in place with 4 KiB to spare. Replacing the list would need room, so two clusters on a full spool would wait for each other for ever. A watcher fills the list only once another has asked, so a tap of one cluster pays 4 KiB and the listing of three names.
 
 A lock in that folder would show exactly whether a watcher runs, but it would keep the disk from being unmounted. So a watcher renews its claim's time, and only `--take-over` goes by that.
 
@@ -21,10 +21,10 @@ Watchers that share a ledger agree through it. The first idea was that each stop
 
 Ledgers agree through the cluster, which keeps them in the tap's record. A ledger without packets of a day would never sign it, so the reply to its report names the days that wait for it. Having every ledger sign every day would have needed no reply, but a tap with no packets at all would then be signed off.
 
-A ledger is named by a random word in its state folder, since containers change their host names. A container without a lasting state folder would leave a dead ledger at each start. So a new ledger replaces those whose folders it has, as known by a random word in each. File system ids won't do, since cloned machines share them. In the first version three ledgers of one folder replaced each other for ever, so a ledger now inherits the list of those that were replaced.
+A ledger is named by a random word in its state folder, since containers change their host names. A container without a lasting state folder would leave a dead ledger at each start. So a ledger replaces those whose folders it has, as known by a random word in each. File system ids won't do, since cloned machines share them ([W1110](bugs/W1110.md)). At first a replaced ledger that reported again stayed for good, so one run by hand ended a plain tap's sign-offs ([W1104](bugs/W1104.md)). All that such a ledger can add is a file that has left the folders, so it now reports whether it knows of one, and stays only then.
 
 ## What stays a premise
 
 - A watcher that has never started claims nothing, and one that has never reached the cluster isn't waited for.
-- A lost state folder takes its holds along.
+- A lost state folder takes along the holds that its watcher hadn't reported.
 - The other cluster's proof is its last acknowledgement. It isn't asked again at the removal.

@@ -1,16 +1,20 @@
 """A day waits for every folder of its tap, whether their watchers share a ledger or not, and only as long."""
 
+import json
 import os
 import shutil
 from contextlib import ExitStack, closing, contextmanager
+from functools import reduce
 
 import pytest
+from msgspec.structs import replace
 
 from hypersum.client import health
 from hypersum.control.calls.signers import with_signer
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
 from hypersum.tap import spool, state
+from hypersum.tap.book import DISKS
 from hypersum.tap.disk.facts import IDLE_S
 from hypersum.tap.disk.mounts import Disk
 from hypersum.tap.reports import Reports
@@ -205,11 +209,42 @@ def test_a_ledgers_sign_off_does_not_outlast_a_deletion_or_a_withdrawal(hosts, p
     assert not is_signed(one, past_day)
 
 
-def test_ledgers_of_one_folder_replace_each_other_only_until_they_are_heard_again():
-    signers, (a, b, c) = (), (api.Signer(name, "host", ("folder",)) for name in "abc")
-    for one in a, b, c:
-        signers = with_signer(signers, one)
-        assert [known.id for known in signers] == [one.id]
-    for one in (a, b, c) * 2:
-        signers = with_signer(signers, one)
-    assert len(signers) == 3 and all(with_signer(signers, one) == signers for one in (a, b, c))
+def test_a_ledger_gives_way_to_one_with_all_its_folders_unless_it_knows_of_a_lost_file():
+    service, by_hand = (api.Signer(name, "host", ("folder",)) for name in ("service", "by hand"))
+    elsewhere, holding = api.Signer("far", "host", ("folder", "other")), replace(by_hand, has_lost=True)
+    assert reduce(with_signer, [service, by_hand, service], ()) == (service,)
+    assert reduce(with_signer, [service, holding, service], ()) == (holding, service)
+    assert reduce(with_signer, [elsewhere, service], ()) == (elsewhere, service)
+
+
+def test_a_watcher_reports_a_lost_file_until_its_day_is_signed_off(one):
+    reports = Reports(one.watcher, "")
+    one.add("b.pcap", capture_at(MONDAY, 7))
+    one.watcher.scan()
+    assert not reports._of("east").signer.has_lost
+    (one.folder / "b.pcap").unlink()
+    one.watcher.scan()
+    assert reports._of("east").signer.has_lost
+    send(Sender(one, "east"), [], done=[MONDAY])
+    one.watcher.scan()
+    assert not reports._of("east").signer.has_lost
+
+
+def test_a_stopped_watchers_folder_on_a_cloned_disk_is_no_folder_of_this_one(one, monkeypatch):
+    one.other.close()
+    monkeypatch.setattr(state, "identity_of", lambda _: "clone")
+    Watcher(Sender(one, "east"), [one.second]).close()
+    one.restart()
+    bring(one)
+    assert not signs_off(one)
+    one.watcher.close()
+
+
+def test_a_disk_that_release_0_10_0_has_left_holds_no_later_day(one):
+    one.other.close()
+    path = state.claim_path(one.other.cluster, name := one.other.presence.watcher)
+    path.write_text(
+        json.dumps({key: json.loads(path.read_text())[key] for key in ("folders", "taps", "places")})
+    )
+    one.watcher.book("east").put(DISKS, (name, one.second, "disk"), "2026-12-01")
+    assert signs_off(one)

@@ -224,6 +224,12 @@ def test_another_state_folders_claim_is_taken_over_only_once_it_is_stale(sites, 
     assert sites.rotate(0) == ["3.pcap"]
 
 
+def test_a_claim_of_the_folder_above_is_seen_from_a_container_that_has_only_the_taps(sites, apart):
+    apart(sites.folder.parent)
+    shutil.rmtree(sites.folder.parent / POSTS)
+    assert len(sites.rotate(3)) == 3
+
+
 def test_a_claim_that_cannot_be_read_keeps_every_file(sites):
     (claim := sites.folder / POSTS / "somebody-7.claim").write_bytes(b"{")
     assert len(sites.rotate(3)) == 3 and any(f"{claim} is damaged" in note for note in sites.notes)
@@ -233,10 +239,8 @@ def test_a_claim_that_cannot_be_read_keeps_every_file(sites):
 
 def test_a_proof_needs_no_new_file_or_block(sites, apart):
     apart()
-    sites.rotate(1)
-    apart()
     before = [(path.stat().st_ino, path.stat().st_size // 4096) for path in sites.folder.glob("*/*.sent")]
-    sites.rotate(3)
+    sites.rotate(4)
     apart()
     assert before == [
         (path.stat().st_ino, path.stat().st_size // 4096) for path in sites.folder.glob("*/*.sent")

@@ -32,7 +32,7 @@ def watch(
         watcher = start(sender)
         # The operator has moved this very watcher to another cluster, so it owes the old one nothing.
         if before and before.presence.watcher != watcher.presence.watcher:
-            with suppress(OSError):
+            with suppress(OSError, HypersumError):
                 state.withdraw(before.cluster, before.presence.watcher)
                 before.poster.take_down()
         try:

@@ -15,6 +15,7 @@ from hypersum.capture import names
 from hypersum.client.net.threads import meanwhile
 from hypersum.tap import state
 from hypersum.tap.book import DISKS, Book
+from hypersum.tap.days import unsigned
 from hypersum.tap.disk import writers
 from hypersum.tap.disk.facts import Unfinished
 from hypersum.tap.disk.mounts import Disk
@@ -67,11 +68,20 @@ class Fellows:
                 continue
             if claim == state.Claim():
                 raise OSError(0, "it is damaged", str(state.claim_path(cluster, watcher)))
-            is_own = claim.places and claim.places <= own.claim.places
+            # Cloned disks have the same places, but release 0.10.0 noted no names.
+            is_own = (
+                claim.names <= own.claim.names
+                if claim.names
+                else claim.places and claim.places <= own.claim.places
+            )
             if tap in (claim.tap, *claim.taps) and not (is_own or state.has_just_listed(watcher)):
-                yield _Absent(
-                    claim, [Disk(*place) for name, *place in self._book.tables[DISKS] if name == watcher]
-                )
+                yield _Absent(claim, list(self._disks_of(watcher, claim)))
+
+    def _disks_of(self, watcher: str, claim: state.Claim) -> Iterator[Disk]:
+        """Release 0.10.0 never asked for an old disk's claim to be ended. That holds only its own days."""
+        since = "" if claim.host else min(unsigned(self._book, before="~"), default="")
+        rows = self._book.tables[DISKS].items()
+        return (Disk(*place) for (name, *place), day in rows if name == watcher and day >= since)
 
     def _unsent(self, one: Unfinished | File) -> Iterator[Unfinished]:
         if isinstance(one, Unfinished):

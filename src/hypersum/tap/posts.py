@@ -3,7 +3,7 @@
 A watched folder has a hidden one, in which any user may post:
 
 C-U.claim    The `Post` of the user U for the cluster C. It claims all below the watched folder
-C-U.sent     Which of those files C has. It is kept only once somebody has `asked`
+C-U.sent     Which of those files C has. It is filled only once somebody has `asked`
 asked        Empty
 name         A random name, by which a cluster knows the folder
 
@@ -22,6 +22,7 @@ import msgspec
 from xxhash import xxh3_64_digest
 
 from hypersum import paths
+from hypersum.errors import HypersumError
 from hypersum.store import durable
 from hypersum.tap.disk.facts import digest_of
 from hypersum.tap.disk.listing import POSTS
@@ -75,7 +76,10 @@ def is_renewed(claim: Path) -> bool:
 
 def take_down(claim: Path) -> None:
     for path in claim, claim.with_suffix(".sent"):
-        path.unlink(missing_ok=True)
+        try:
+            path.unlink(missing_ok=True)
+        except PermissionError:
+            raise HypersumError(f"{path} is another user's: remove it as that user, or as root") from None
 
 
 def name_of(folder: Path, host: str) -> str:
@@ -92,7 +96,7 @@ class Poster:
         self._post, self._on_note, self._name = post, on_note, f"{post.cluster}-{os.geteuid()}.claim"
         self._touched_s: dict[Path, float] = {}  # By real folder, if this process has posted there.
         self._told: dict[Path, set[bytes]] = {}
-        self._failed: set[Path] = set()
+        self._has_failed = False
 
     def keep_up(self, folders: Iterable[Path], proofs_in: Callable[[Path], set[bytes]]) -> None:
         """Post in each of these real folders, and say there what has been sent, if anybody has asked."""
@@ -102,15 +106,17 @@ class Poster:
                 self._renew(folder, names)
                 if "asked" in names:
                     self._tell(folder, proofs_in(folder), names)
+                elif self._name.replace(".claim", ".sent") not in names:  # It takes its room now.
+                    self._tell(folder, set(), names)
             except paths.ABSENT:
                 pass  # Scans report a missing folder.
             except OSError as error:
-                if folder not in self._failed:
+                if not self._has_failed:
                     self._on_note(
                         f"{folder / POSTS}: {error.strerror}: until it can be written, only watchers with "
                         "this state folder know which files this cluster needs"
                     )
-                self._failed.add(folder)
+                self._has_failed = True
 
     def _renew(self, folder: Path, names: set[str]) -> None:
         board, now_s = folder / POSTS, time.monotonic()

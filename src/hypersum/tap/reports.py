@@ -12,7 +12,9 @@ from hypersum.client.net.threads import meanwhile
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.protocol import api
 from hypersum.tap import state
+from hypersum.tap.book import DAYS
 from hypersum.tap.disk.facts import digest_of
+from hypersum.tap.file import State
 from hypersum.tap.spool import Spool
 
 REPORT_S = 30.0
@@ -24,7 +26,7 @@ class Reports:
 
     def __init__(self, driver: Spool, watcher: str) -> None:
         self._driver, self._watcher = driver, watcher
-        self._taps, self._begun_s = frozenset[str](), -inf
+        self._taps, self._begun_s = dict[str, bool](), -inf
         self._running: Future[bool] | None = None
 
     def make(self) -> None:
@@ -36,9 +38,10 @@ class Reports:
             and not self._running.result()
         )
         is_due = monotonic() >= self._begun_s + (AGAIN_S if has_failed else REPORT_S)
-        is_due |= self._taps != self._driver.books.keys()
+        taps = {tap: self._has_lost(tap) for tap in self._driver.books}
+        is_due |= self._taps != taps
         if is_due and (not self._running or self._running.done()):
-            self._taps, self._begun_s = frozenset(self._driver.books), monotonic()
+            self._taps, self._begun_s = taps, monotonic()
             calls = [self._driver.check_in(book, self._of(book.tap)) for book in self._driver.books.values()]
             self._running = meanwhile(partial(_make_all, calls))
 
@@ -63,7 +66,14 @@ class Reports:
             for cluster, _, claim in state.claims():
                 names |= claim.names if cluster == self._driver.cluster and tap in claim.taps else set()
         folders = sorted(names) if len(names) <= api.MOST_FOLDERS else [digest_of(sorted(names))]
-        return api.Signer(state.own_name(), socket.gethostname(), tuple(folders))
+        return api.Signer(state.own_name(), socket.gethostname(), tuple(folders), self._has_lost(tap))
+
+    def _has_lost(self, tap: str) -> bool:
+        book = self._driver.books[tap]
+        lost = [file for file in book.away.values() if file.state is State.LOST]
+        return any(
+            not book.tables[DAYS].get(day) for file in lost for day in (file.first_day, file.last_day) if day
+        )
 
 
 @cache

@@ -1,7 +1,7 @@
 """A tap has signed a day off only once each of its ledgers has, since none knows of the others' files.
 
 A ledger becomes a `Signer` with its watcher's first report, and stays one while that is stopped. It ends only
-by an operator's word, or when a new ledger has all its folders, as after a state folder was lost.
+by an operator's word, or when another has all its folders and it knows of no file that has left those.
 """
 
 from msgspec.structs import replace
@@ -17,21 +17,15 @@ KEPT_DAYS = 64  # That some of them have signed. An older one needs `send --done
 
 
 def with_signer(signers: tuple[api.Signer, ...], new: api.Signer) -> tuple[api.Signer, ...]:
-    """One that was replaced and reports again is not gone after all, so both stay from then on."""
-    known = next((one for one in signers if one.id == new.id), None)
-    if known and replace(known, replaced=()) == new:
+    """Two that both run with the same folders take turns. Either sends all that the other would."""
+    if new in signers and not any(_is_covered(one, new) for one in signers if one != new):
         return signers
-    others = [one for one in signers if one is not known]
-    replaced = known.replaced if known else ()
-    gone = [
-        one
-        for one in others
-        if one.folders and {*one.folders} <= {*new.folders}
-        if new.id not in one.replaced and one.id not in replaced
-    ]
-    replaced += tuple(name for one in gone for name in (*one.replaced, one.id))
-    new = replace(new, replaced=replaced[-MOST_SIGNERS:])
-    return (*(one for one in others if one not in gone), new)[:MOST_SIGNERS]
+    others = (one for one in signers if one.id != new.id and not _is_covered(one, new))
+    return (*others, new)[:MOST_SIGNERS]
+
+
+def _is_covered(one: api.Signer, other: api.Signer) -> bool:
+    return bool(one.folders) and {*one.folders} <= {*other.folders} and not one.has_lost
 
 
 class Signers:
@@ -42,7 +36,7 @@ class Signers:
         """Take a watcher's word on its ledger, and return the days that wait for that."""
         if not (signer and (tap := self._taps.get(name))):
             return []
-        tap = self._put(replace(tap, signers=with_signer(tap.signers, replace(signer, replaced=()))))
+        tap = self._put(replace(tap, signers=with_signer(tap.signers, signer)))
         return tap.days_waiting_for(signer)
 
     def sign_off(self, call: api.SignOff) -> list[str] | None:

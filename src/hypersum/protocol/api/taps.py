@@ -51,7 +51,7 @@ class Signer(Struct, frozen=True):
     id: _Word
     host: _Word
     folders: Annotated[tuple[_Word, ...], Meta(max_length=MOST_FOLDERS)]  # Digests of those that it is for.
-    replaced: tuple[str, ...] = ()  # The ledgers whose place it has taken. The cluster fills this in.
+    has_lost: bool = False  # A file that has left those holds an unsigned day, which no other could know.
 
 
 class PartlySigned(Struct, frozen=True):
