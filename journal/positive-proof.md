@@ -21,10 +21,11 @@ Watchers that share a ledger agree through it. The first idea was that each stop
 
 Ledgers agree through the cluster, which keeps them in the tap's record. A ledger without packets of a day would never sign it, so the reply to its report names the days that wait for it. Having every ledger sign every day would have needed no reply, but a tap with no packets at all would then be signed off.
 
-A ledger is named by a random word in its state folder, since containers change their host names. A container without a lasting state folder would leave a dead ledger at each start. So a ledger replaces those whose folders it has, as known by a random word in each. File system ids won't do, since cloned machines share them ([W1110](bugs/W1110.md)). At first a replaced ledger that reported again stayed for good, so one run by hand ended a plain tap's sign-offs ([W1104](bugs/W1104.md)). All that such a ledger can add is a file that has left the folders, so it now reports whether it knows of one, and stays only then.
+A ledger is named by its host and a random word in its state folder, since a clone has the word too ([W1114](bugs/W1114.md)). A container would so leave a dead ledger at each start. So a ledger replaces those whose folders it has, as known by a random word in each. File system ids won't do, since cloned machines share them ([W1110](bugs/W1110.md)). At first a replaced ledger that reported again stayed for good, so one run by hand ended a plain tap's sign-offs ([W1104](bugs/W1104.md)). All that such a ledger can add is a file that has left the folders, so it now reports whether it knows of one, and stays only then.
 
 ## What stays a premise
 
+- A watcher with a read-only mount and a state folder of its own can leave its claim nowhere ([W1112](bugs/W1112.md)).
 - A watcher that has never started claims nothing, and one that has never reached the cluster isn't waited for.
 - A lost state folder takes along the holds that its watcher hadn't reported.
 - The other cluster's proof is its last acknowledgement. It isn't asked again at the removal.

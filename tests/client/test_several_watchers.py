@@ -127,6 +127,7 @@ class Host:
     def inside(self):
         with pytest.MonkeyPatch.context() as patch:
             patch.setenv("XDG_STATE_HOME", str(self.folder / "state"))
+            patch.setattr(state, "host_digest", lambda: self.folder.name)
             yield
 
     def start(self):
@@ -135,7 +136,7 @@ class Host:
             self.watcher = Watcher(sender, [self.folder / "spool"], clock=lambda: self.now_s)
             self.stack.callback(self.watcher.presence.close)
             self.watcher.step()
-            self.id = state.own_name()
+            self.id = state.signer_id()
         self.report()
 
     def report(self):
@@ -209,11 +210,36 @@ def test_a_ledgers_sign_off_does_not_outlast_a_deletion_or_a_withdrawal(hosts, p
     assert not is_signed(one, past_day)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W1113: neither has all of the tap's files")
+def test_a_deleted_day_is_signed_off_once_each_ledger_has_sent_its_files_again(hosts, past_day):
+    for is_again in False, True:
+        for seed, host in enumerate(hosts):
+            host.work(Capture(start_s(past_day) + 100, seed=seed))
+            with host.inside():
+                send(Sender(host.link, host.tap), [host.folder / "spool"])
+            host.work()
+        if not is_again:
+            host.link.publish(past_day)
+            host.link.call(api.Delete(past_day), busy_s=60)
+    assert is_signed(host, past_day)
+
+
+def test_a_host_with_a_copy_of_anothers_state_folder_signs_for_itself(hosts, past_day):
+    one, two = hosts
+    shutil.rmtree(two.folder / "state")
+    shutil.copytree(one.folder / "state", two.folder / "state")
+    two.start()
+    one.work(Capture(start_s(past_day) + 100))
+    assert not is_signed(one, past_day) and "its sign-off waits" in one.notes[-1]
+
+
 def test_a_ledger_gives_way_to_one_with_all_its_folders_unless_it_knows_of_a_lost_file():
     service, by_hand = (api.Signer(name, "host", ("folder",)) for name in ("service", "by hand"))
     elsewhere, holding = api.Signer("far", "host", ("folder", "other")), replace(by_hand, has_lost=True)
     assert reduce(with_signer, [service, by_hand, service], ()) == (service,)
     assert reduce(with_signer, [service, holding, service], ()) == (holding, service)
+    moved = replace(service, home="kept")
+    assert reduce(with_signer, [replace(holding, home="kept"), moved], ()) == (moved,)
     assert reduce(with_signer, [elsewhere, service], ()) == (elsewhere, service)
 
 

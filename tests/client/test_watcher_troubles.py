@@ -319,6 +319,7 @@ def test_a_disk_that_had_only_a_copy_in_a_hidden_folder_holds_its_day(tmp_path, 
     spool.wait(1000)
     assert spool.signed == []
     (away / name).rename(away / "b.pcap")
+    shutil.rmtree(disk)
     away.replace(disk)
     mounted.add(disk)
     spool.wait()

@@ -61,7 +61,8 @@ def recording(folder, interface="eth0"):
 
 
 @pytest.fixture
-def tap(tmp_path):
+def tap(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))  # Each test's spool has the same path.
     with ExitStack() as stack:
         yield Tap(stack, tmp_path / "log")
 

@@ -66,7 +66,8 @@ class Reports:
             for cluster, _, claim in state.claims():
                 names |= claim.names if cluster == self._driver.cluster and tap in claim.taps else set()
         folders = sorted(names) if len(names) <= api.MOST_FOLDERS else [digest_of(sorted(names))]
-        return api.Signer(state.own_name(), socket.gethostname(), tuple(folders), self._has_lost(tap))
+        host, has_lost = socket.gethostname(), self._has_lost(tap)
+        return api.Signer(state.signer_id(), host, tuple(folders), has_lost, state.own_name())
 
     def _has_lost(self, tap: str) -> bool:
         book = self._driver.books[tap]

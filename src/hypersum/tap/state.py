@@ -49,8 +49,13 @@ def host_digest() -> str:
     return digest_of((machine, socket.gethostname()))
 
 
+def signer_id() -> str:
+    """Return the name by which clusters know this folder's ledgers. A cloned machine's have another."""
+    return digest_of((own_name(), host_digest()))
+
+
 def own_name() -> str:
-    """Return the name by which clusters know this folder's ledgers. It outlasts a container's host name."""
+    """Return a name for this folder that outlasts a container's host name."""
     with suppress(OSError):
         return digest_of((state_folder() / "name").read_bytes())
     return digest_of((host_digest(), state_folder()))

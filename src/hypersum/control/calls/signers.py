@@ -25,7 +25,8 @@ def with_signer(signers: tuple[api.Signer, ...], new: api.Signer) -> tuple[api.S
 
 
 def _is_covered(one: api.Signer, other: api.Signer) -> bool:
-    return bool(one.folders) and {*one.folders} <= {*other.folders} and not one.has_lost
+    knows_more = one.has_lost and not (one.home and one.home == other.home)
+    return bool(one.folders) and {*one.folders} <= {*other.folders} and not knows_more
 
 
 class Signers:

@@ -52,6 +52,7 @@ class Signer(Struct, frozen=True):
     host: _Word
     folders: Annotated[tuple[_Word, ...], Meta(max_length=MOST_FOLDERS)]  # Digests of those that it is for.
     has_lost: bool = False  # A file that has left those holds an unsigned day, which no other could know.
+    home: _Word = ""  # Its state folder, which may come back on another host.
 
 
 class PartlySigned(Struct, frozen=True):
