@@ -10,6 +10,7 @@ import pytest
 from hypersum.control.restore import spill
 from hypersum.control.restore.histories import FoundBatch, histories
 from hypersum.control.restore.merge_histories import merge
+from hypersum.control.restore.restored import Restored
 from hypersum.deploy import backups
 from hypersum.errors import Corrupt
 from hypersum.periods import day_of, ranges_text
@@ -101,6 +102,34 @@ def test_a_restores_memory_follows_its_largest_day(tmp_path, monkeypatch):
     finally:
         tracemalloc.stop()
     assert peak < len(days) * receipts * size / 10
+
+
+def test_no_commit_of_a_restore_leaves_one_historys_record_with_the_others_receipts(tmp_path, monkeypatch):
+    monkeypatch.setattr("hypersum.store.commits.FULL_BYTES", 1)  # So each change has a commit of its own.
+    catalog, own, days = Restless(random.Random(0)), spill.Spill(tmp_path), ["2027-01-04", "2027-01-05"]
+
+    def records_of(history, count):
+        keys = [layout.day_key(day) for day in days] + [layout.resent_key(day, count) for day in days]
+        keys += [layout.receipt_key(day, number + 1) for day in days for number in range(count)]
+        return dict.fromkeys(keys, history)
+
+    async def restore():
+        commits = await Commits.take_over(catalog, None, "writer", side := records_of(b"side", 3))
+        running, layers = asyncio.create_task(commits.run()), [own.layer(Changes(records_of(b"true", 4)))]
+        receipts = dict.fromkeys(days, layers)
+        restored = Restored(dict(layers[0].rest.puts), 10**6, Lineage(), receipts, [own.layer(Changes(side))])
+        await restored.add_receipts(commits)
+        await restored.write(commits)
+        running.cancel()
+
+    asyncio.run(restore())
+    assert len(catalog.states) > 10
+    for state, day in ((state, day) for state in catalog.states.values() for day in days):
+        count = {b"side": 3, b"true": 4}[history := state[layout.day_key(day)]]
+        numbered = [key(day, n + 1) for n in range(count) for key in (layout.receipt_key, layout.resent_key)]
+        if all(key in state for key in numbered[::2]):
+            assert {state[key] for key in numbered if key in state} == {history}
+    assert {key: value for key, value in catalog.entries.items() if "2027" in key} == records_of(b"true", 4)
 
 
 def test_a_backup_that_is_cut_anywhere_is_damaged(tmp_path):

@@ -15,12 +15,14 @@ from hypersum.control.state.tables import REVOKED
 from hypersum.control.state.unexplained_blobs import UNEXPLAINED
 from hypersum.protocol.watermark import Watermark
 from hypersum.protocol.witness import Lineage
+from hypersum.store import layout
 from hypersum.store.catalog import KEYS_A_CHANGE
 from hypersum.store.commits import FULL_BYTES, Commits
 from hypersum.store.journal import PENDING, UNJOURNALLED
 from hypersum.store.parts import pages_of
 
 RESTORING = "the catalog is being restored"
+_NUMBERED = layout.RECEIPTS, layout.RESENT  # No such key begins another.
 
 
 @dataclass
@@ -48,12 +50,19 @@ class Restored(Exception):
     async def write(self, commits: Commits) -> None:
         commits.jump_past(self.commit)
         old = await commits.catalog.read_counted()
+        changed = {key: value for key, value in self.entries.items() if old.get(key) != value}
+        gone = [key for key in old.keys() - self.entries.keys() if not key.startswith(UNJOURNALLED)]
         # What only the old catalog has goes in before anything of it is replaced.
-        for key in sorted(self.entries, key=lambda key: not key.startswith((ORPHANS, UNEXPLAINED, REVOKED))):
-            if old.get(key) != self.entries[key]:
-                commits.stage_encoded({key: self.entries[key]})
-        gone = (key for key in old.keys() - self.entries.keys() if not key.startswith(UNJOURNALLED))
-        stale = sorted((*gone, *self.stale))
+        for key in [key for key in changed if key.startswith((ORPHANS, UNEXPLAINED, REVOKED))]:
+            commits.stage_encoded({key: changed.pop(key)})
+        # Then go the receipts that it numbers otherwise. A day that lacks one isn't believed by the next try,
+        # whereas one history's record over the other's receipts would be.
+        outdated = sorted(key for key in (*changed, *gone, *self.stale) if key.startswith(_NUMBERED))
+        for at in range(0, len(outdated), KEYS_A_CHANGE):
+            commits.stage({}, outdated[at : at + KEYS_A_CHANGE])
+        for key in sorted(changed, key=lambda key: key.startswith(layout.RECEIPTS)):
+            commits.stage_encoded({key: changed[key]})
+        stale = sorted(key for key in gone if not key.startswith(_NUMBERED))
         # Each is taken for a prefix, and so may be that of a key which stays.
         for at in range(0, len(stale), KEYS_A_CHANGE):
             commits.stage({}, prefixes := tuple(stale[at : at + KEYS_A_CHANGE]))
