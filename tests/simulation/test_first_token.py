@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from hypersum.errors import Denied
 from hypersum.protocol import api
+from hypersum.protocol.tokens import token_digest
 from tests.simulation.loop import simulate
 from tests.support.simulation.old_catalogs import stop
 from tests.support.simulation.restores import FILES, restored, started
@@ -42,6 +43,22 @@ def test_the_new_token_restores_the_catalog_and_stays_until_it_is_revoked(halted
         await restored(cluster)
         with pytest.raises(Denied):
             role(secret("new"))
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("without", [0, 9])
+def test_a_revoked_first_token_runs_no_restore(without):
+    async def scenario():
+        await create(cluster := await started(), "second", "admin")
+        await cluster.ask(api.RevokeToken("admin"))
+        await cluster.lose_the_catalog({})
+        call = api.Restore(without=without, grant=token_digest(cluster.config.admin_token))
+        with pytest.raises(Denied, match="revoked before the catalog was lost"):
+            await cluster.ask(call)
+        assert (await cluster.ask(api.NODES_ONLY)).halted
+        await restored(cluster)
+        assert await names(cluster) == ["second"]
 
     simulate(scenario(), 0)
 

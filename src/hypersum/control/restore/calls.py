@@ -12,8 +12,9 @@ from hypersum.control.restore.startup import Opening
 from hypersum.control.restore.survey import plan_restore
 from hypersum.control.state import events
 from hypersum.control.state.machine import MIGRATING
+from hypersum.control.state.tables import revoked_key
 from hypersum.control.state.term import Term
-from hypersum.errors import BackupMissing, Busy, HypersumError
+from hypersum.errors import BackupMissing, Busy, Denied, HypersumError
 from hypersum.plan.changes import Changes
 from hypersum.protocol import api
 from hypersum.store.journal import Journal
@@ -107,6 +108,8 @@ class Restoring:
             restored = await plan_restore(self._term, self._heartbeats, call, backup, self._admin_token)
         except HypersumError as error:
             raise HypersumError(f"the catalog is not recovered: {error}") from error
+        if revoked_key(call.grant) in restored.entries:  # An empty catalog takes the first token unchecked.
+            raise Denied("the token was revoked before the catalog was lost: restore with another admin's")
         if self._state.is_trusted and not self._state.founded:  # Its term would never take the plan up.
             raise HypersumError(
                 "no disk remembers this cluster, and a backup holds no matrices: start the nodes that have "
