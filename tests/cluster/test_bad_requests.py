@@ -36,6 +36,22 @@ def ask(cluster, client):
     return ask
 
 
+def test_a_repeated_delete_without_a_stamp_takes_no_newer_data(ask, client):
+    def publish():
+        client.upload("east", "a.pcap", Traffic(day).pcap())
+        client.publish(day)
+
+    call = {"day": (day := "2020-02-02")}
+    publish()
+    assert ask("/v1/delete", call)[0] == 200
+    publish()
+    status, error = ask("/v1/delete", call)
+    assert status == 400 and "get-stamp" in error and client.call(api.GetDay(day)).published
+    assert ask("/v1/delete", call | {"dry_run": True})[0] == 200
+    stamp = json.loads(ask("/v1/get-stamp", {"in_halt": api.GetStamp().in_halt})[1])
+    assert ask("/v1/delete", call | {"stamp": stamp})[0] == 200 and not client.call(api.GetDay(day)).receipts
+
+
 def test_a_misspelt_field_deletes_nothing_and_grants_nothing(ask, client):
     status, error = ask("/v1/delete", {"day": DAY, "dry-run": True})
     assert status == 400 and "dry-run" in error and "dry_run" in error

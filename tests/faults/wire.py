@@ -76,7 +76,12 @@ class Wire:
 
     def call(self, route, /, address=None, token=None, **fields):
         body = json.dumps(fields).encode()
-        return json.loads(self.request("POST", f"/v1/{route}", body, address=address, token=token))
+        try:
+            return json.loads(self.request("POST", f"/v1/{route}", body, address=address, token=token))
+        except Failed as error:
+            if "give the call a stamp" not in str(error):
+                raise
+        return self.call(route, address, token, **fields, stamp=self.call("get-stamp", address, token))
 
     def command(self, *arguments, store=None):
         line = [*HYPERSUM, *map(str, arguments), "--store", str(store or self.client_file)]
