@@ -17,7 +17,7 @@ import tomllib
 from collections import Counter
 from pathlib import Path
 
-from hypersum.node.label import NEW_DISK_FILE, declare_new
+from hypersum.node.label import NEW_DISK_FILE, declare_new, read_label
 from tests.faults.wire import HYPERSUM
 
 DISK_BYTES = 16 << 30
@@ -61,6 +61,10 @@ def first_traceback(log):
     """Return the end of the first one in a node's log."""
     lines = log.read_text(errors="replace").splitlines()
     return next((line[-600:] for line in lines if "Traceback" in line), "")
+
+
+def is_same_tenure(disk, image):
+    return (own := read_label(disk, None).tenure) and own == read_label(image, None).tenure
 
 
 class Machine:
@@ -165,9 +169,12 @@ class Machine:
             self.signal(signal.SIGCONT)
 
     def restore_disk(self):
+        is_own = is_same_tenure(self.disk, self.old_disk)
         self.wipe()
-        (self.disk / NEW_DISK_FILE).unlink()  # An old disk needs no word.
+        (self.disk / NEW_DISK_FILE).unlink()  # An old disk needs no word, unless it has been replaced.
         run("cp", "-a", f"{self.old_disk}/.", self.disk)
+        if not is_own:
+            declare_new(self.disk)
 
     def resize(self, size):
         run("mount", "-o", f"remount,size={max(size, 1)}", self.disk)  # With 0 it has no limit, for good.

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from hypersum.node.label import NEW_DISK_FILE, declare_new
 from tests.faults.faults import Faults
-from tests.faults.machines import DISK_BYTES, Machine, Machines, descendants, run
+from tests.faults.machines import DISK_BYTES, Machine, Machines, descendants, is_same_tenure, run
 from tests.faults.scenarios import Storms
 from tests.faults.wire import HYPERSUM
 
@@ -62,10 +62,13 @@ class Shelf(Machine):
             declare_new(bay.disk)
 
     def restore_disk(self):
+        replaced = [bay for bay in self.bays if not is_same_tenure(bay.disk, self.old_disk / bay.disk.name)]
         self.wipe()
         for bay in self.bays:
             (bay.disk / NEW_DISK_FILE).unlink()
             run("cp", "-a", f"{self.old_disk / bay.disk.name}/.", bay.disk)
+        for bay in replaced:
+            declare_new(bay.disk)
 
     def pids_of(self, bay):
         found = []

@@ -214,7 +214,8 @@ def test_a_restore_leaves_the_first_admin_token_revoked(start_cluster, tmp_path)
     run("token", "revoke", "admin", *second)
     run("cluster", "backup", tmp_path / "backup", *second)
     lose_catalog(cluster)
-    run("cluster", "restore", tmp_path / "backup", *first)
+    assert "was revoked" in run("cluster", "restore", tmp_path / "backup", *first, code=1).err
+    run("cluster", "restore", tmp_path / "backup", *second)
     run("days", *second)
     with connect(cluster) as client, pytest.raises(Denied):
         client.days()

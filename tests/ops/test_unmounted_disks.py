@@ -14,7 +14,8 @@ from hypersum.deploy.local_processes import has_ended, spawn, stop
 from hypersum.etcd.folder import recorded
 from hypersum.node.label import has_served
 from hypersum.protocol import api
-from tests.client.commands import health, run, wait_for
+from tests.client.commands import Traffic, health, run, wait_for
+from tests.cluster.plain import request
 from tests.ops.days import Day, connect
 from tests.ops.etcd_rig import needs_etcd
 
@@ -75,6 +76,23 @@ def test_a_word_under_a_real_mount_lets_no_node_in(start_cluster):
     health(*store, code=1, shows=lambda done: "folder of 3 is empty or unmounted" in done.out)
     wait_for(lambda: "lacks the mount that node 3 had" in node.log.read_text(), "it says why")
     assert not has_served(Path(node.dir))
+
+
+def test_every_process_of_a_node_follows_once_it_has_got_its_word(start_cluster):
+    cluster = start_cluster(3)
+    stop([(node := cluster.nodes[2]).pid])
+    unmount(node)
+    (command := [*node.command])[command.index("--cores") + 1] = "3"
+    spawn(command, node.log)
+    wait_for(lambda: "new-disk" in node.log.read_text(), "it waits")
+    run("cluster", "new-disk", node.dir)
+    run("cluster", "wait", node.id, "--store", cluster.client_file)
+
+    def upload():
+        with request(cluster, "PUT", "/v1/captures/east/a.pcap", Traffic(DAY).pcap(), 2) as link:
+            return link.getresponse().status
+
+    wait_for(lambda: all(upload() < 300 for _ in range(12)), "each process takes an upload")
 
 
 def test_up_starts_a_copy_of_the_whole_folder_but_not_of_one_disk(start_cluster):

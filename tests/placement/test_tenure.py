@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from unittest.mock import patch
 
 import pytest
 
@@ -89,6 +90,38 @@ def test_a_word_while_it_waits_outranks_the_disk_whatever_the_clock_says(tmp_pat
             (machine.folder / NEW_DISK_FILE).write_bytes(date)
             await asyncio.sleep(15)
             assert not await waiting(site) and not (machine.folder / NEW_DISK_FILE).exists()
+        await until_exact(site, counts=None)
+
+    run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize("hidden", ["the original", "a replaced disk"])
+def test_a_replaced_disk_waits_though_it_was_formatted_with_its_successor(tmp_path, hidden):
+    async def scenario(site):
+        await reboot(site, machine := await site_with(hidden, site))
+        assert await waiting(site) == ("3",) and not machine.host.node.follower.heartbeat
+        await reboot(site, machine)
+        assert not await waiting(site)
+
+    with patch("hypersum.server.node.place_of", lambda _: "all alike"):
+        run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_two_nodes_may_come_back_with_each_others_disks(tmp_path, order):
+    async def scenario(site):
+        await site.found("aaa")
+        first, second = [*await site.add("a"), *await site.add("a")][::order]
+        await site.fill([-1])
+        site.stop(first, second)
+        first.folder.rename(other(second))
+        second.folder.rename(first.folder).with_name(second.folder.name).mkdir()
+        await site.start(first)
+        site.boot(second)
+        await asyncio.sleep(15)
+        assert await waiting(site) == (second.id,)
+        await reboot(site, second)
+        assert not await waiting(site) and second.host.node.follower.heartbeat
         await until_exact(site, counts=None)
 
     run(scenario, tmp_path)

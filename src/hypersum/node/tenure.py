@@ -8,7 +8,7 @@ See journal/empty-disks.md.
 import ctypes
 import os
 import struct
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 
 from xxhash import xxh3_64_hexdigest
@@ -32,8 +32,12 @@ def place_of(folder: Path) -> str:
 
 
 def is_elsewhere(member: Member, old: Member) -> bool:
-    """Whether they are known to have different folders. Release 0.10.0 didn't note that."""
-    return bool(member.tenure and old.tenure and member.tenure.place != old.tenure.place)
+    """Whether it is known to have another folder than `old`. Release 0.10.0 didn't note that.
+
+    Disks that were formatted in one second can have one place. The one that was replaced is the older.
+    """
+    own, listed = member.tenure, old.tenure
+    return bool(own and listed and (own.place != listed.place or own.since_s < listed.since_s))
 
 
 def since_s(old: Member) -> float:
@@ -62,6 +66,19 @@ def hidden_by(member: Member, title: Title, others: Iterable[Member]) -> list[Me
         return []
     barred = (old for old in others if not (title.word_s and title.word_s >= since_s(old)))
     return sorted(barred, key=since_s, reverse=True)
+
+
+def not_moved(hidden: list[Member], title: Title, known: Collection[Member]) -> list[Member]:
+    """Leave out those whose disks another node has now, as when two were swapped.
+
+    The catalog then lacks the second disk, so an empty folder may still be in the place of that one.
+    """
+
+    def has_moved(old: Member) -> bool:
+        others = (one for one in known if one.id != old.id and not one.drained and not is_elsewhere(one, old))
+        return any(incarnation_of(one.disk) == incarnation_of(old.disk) for one in others)
+
+    return [old for old in hidden if not (title.has_served and has_moved(old))]
 
 
 def may_hide(member: Member, title: Title, known: Iterable[Member]) -> list[Member]:

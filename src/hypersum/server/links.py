@@ -154,6 +154,10 @@ class LinkedFollower(Follower):
             raise Unavailable(f"node {self.me.id} has yet to hear which token was revoked: try again")
         return super().token(secret, digest)
 
+    def _is_listed_elsewhere(self, view: View) -> bool:
+        """A child gets only what the front has followed, and knows of no word that came after its fork."""
+        return not self.front and super()._is_listed_elsewhere(view)
+
     def _follow(self, heartbeat: messages.Heartbeat, view: View) -> None:
         before = self._grants
         super()._follow(heartbeat, view)

@@ -25,7 +25,7 @@ from hypersum.node.label import remedies
 from hypersum.node.relay import RELAY_TRIES, is_mostly_silent
 from hypersum.node.seat import may_have_been, sharing_text, unmounted_text
 from hypersum.node.team_heartbeats import ECHO_S
-from hypersum.node.tenure import hidden_by, may_hide, since_s
+from hypersum.node.tenure import hidden_by, may_hide, not_moved, since_s
 from hypersum.node.transport import first_answer
 from hypersum.plan.bands import TEAM
 from hypersum.protocol.api import Member
@@ -357,7 +357,8 @@ class Heartbeats:
         if not (state.is_trusted and state.founded):
             return None
         if claimed:
-            return next(iter(hidden_by(call.member, call.title, claimed)), None)
+            hidden = hidden_by(call.member, call.title, claimed)
+            return next(iter(not_moved(hidden, call.title, state.members.values())), None)
         for old in sorted(
             may_hide(call.member, call.title, state.members.values()), key=since_s, reverse=True
         ):
