@@ -10,7 +10,6 @@ import pytest
 from hypersum.analysis.export import text
 from hypersum.analysis.jobs import (
     key_spans,
-    requests,
     row_choice,
     scan,
     scan_plans,
@@ -266,6 +265,7 @@ def test_the_hours_of_a_table_share_one_reading(store, ask):
         ask(view)
         return sum(store.read[blob] for blob in store.of_tables)
 
+    bytes_read(ask)  # The lists of tiles are read only once, perhaps by an earlier test.
     assert 0 < bytes_read(ask) < 2 * bytes_read(lambda view: view.totals())
 
 
@@ -322,7 +322,6 @@ def test_a_reduction_of_rows_gets_each_link_whole_unless_no_scan_could_hold_it(s
         parts.update(set(ends_in(view, layers[0])))
         return real(self, layers)
 
-    monkeypatch.setattr(requests._answers, "get", lambda _: None)
     view, parts = opened(store, ONE), Counter()
     read = partial(table.rows, view, ["ports", "tap", "hour"])
     monkeypatch.setattr(table, "tap_names", lambda _: [])  # The stored numbers stay, and nothing is folded.

@@ -272,6 +272,7 @@ def test_a_stale_read_does_not_make_a_member_seem_damaged():
     members = SimpleNamespace(
         post=post, serving=serving, other_addresses=[], own_address="own", ssl_context=None
     )
-    with patch.object(upkeep, "EtcdCatalog", return_value=(catalog := AsyncMock())):
+    catalog = AsyncMock(read_from=AsyncMock(side_effect=[{"key": b""}, {}]))
+    with patch.object(upkeep, "EtcdCatalog", return_value=catalog):
         asyncio.run(upkeep.audit(members))
-    catalog.read.assert_awaited()
+    assert catalog.read_from.await_count == 2

@@ -1,6 +1,7 @@
 """However many files an upload meets, one offer costs the coordinator a page, and the work only adds up."""
 
 import asyncio
+import gc
 import sys
 from functools import cache
 
@@ -36,16 +37,22 @@ def part(whole, cut):
 
 
 class Meter:
-    """Counts the lines of Python that each offer takes, and those of the node in between."""
+    """Counts the lines of Python that each offer takes, and those of the node in between.
+
+    Imports and the garbage collector are left out, since they depend on which tests ran before.
+    """
 
     def __init__(self, days):
         self.days, self.offers, self.replies, self.node, self._is_offering = days, [], [], 0, False
+        self._imports = 0  # Under way.
 
-    def _count(self, *_):
-        if self._is_offering:
-            self.offers[-1] += 1
+    def _count(self, frame, event, _):
+        if frame.f_code.co_name == "_find_and_load":
+            self._imports += (event == "call") - (event == "return")
+        elif self._is_offering:
+            self.offers[-1] += not self._imports
         else:
-            self.node += 1
+            self.node += not self._imports
         return self._count
 
     async def _offer(self, offer):
@@ -61,6 +68,7 @@ class Meter:
     async def send(self, data, tap="a", parent=None):
         segment, before = self.days.segment_of(data, parent, tap=tap), sys.gettrace()
         await self.days.journal.secure()  # So that no other task has work.
+        gc.disable()
         sys.settrace(self._count)
         try:
             return (await admit(segment, Pieces(self.days), self._offer)).new_packets
@@ -68,6 +76,7 @@ class Meter:
             return "copy" if isinstance(refusal, Copy) else str(refusal)[:22]
         finally:
             sys.settrace(before)
+            gc.enable()
 
 
 def with_strays(seconds, sources):
