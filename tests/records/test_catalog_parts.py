@@ -132,6 +132,18 @@ def test_no_commit_of_a_restore_leaves_one_historys_record_with_the_others_recei
     assert {key: value for key, value in catalog.entries.items() if "2027" in key} == records_of(b"true", 4)
 
 
+@pytest.mark.parametrize(("after", "gap", "value"), [(10, 0, b"old"), (50, 50, b"newer")])
+def test_a_checkpoint_that_lacks_a_part_is_used_only_to_narrow_a_gap(after, gap, value):
+    lineage = records.encode(Lineage())
+    batches = [
+        FoundBatch("lost", 0, 10, lineage, Changes({"key": b"old"})),
+        FoundBatch("lost", 0, 50, lineage, Changes({"key": b"newer"}), lacks_parts=True),
+        FoundBatch("lost", after, 60, lineage, Changes({"other": b""})),
+    ]
+    found, _ = histories(FoundBatch("new", 0, 1, lineage, Changes()), batches, ())
+    assert (found.gap, found.entries) == (gap, {"key": value, "other": b""})
+
+
 def test_a_backup_that_is_cut_anywhere_is_damaged(tmp_path):
     saved = [api.BackupPart({"a": os.urandom(9)}), api.BackupPart({"b": b"2"}, ("a",), is_last=True)]
     path = tmp_path / "backup"

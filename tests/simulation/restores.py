@@ -51,7 +51,7 @@ class RestoreJudge(LossJudge):
         if self._rewritten and halted == "":
             self.on_restored()
         self._rewritten = halted == RESTORING or (self._rewritten and halted is None)
-        if rewriting:
+        if rewriting or any(key.startswith(layout.RECEIPTS) for key in puts):
             self.on_rewrite()
 
     def on_restored(self):

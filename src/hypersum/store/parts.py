@@ -28,16 +28,16 @@ async def read_parts(commits: Commits) -> AsyncGenerator[tuple[Changes, bool]]:
             # They must come before the next page is read, which may be older than the later ones.
             while sum(one.size for one in made) >= PART_BYTES:
                 yield _first_of(made), False
-        if not start:
-            yield Changes(page), True
-            return
-        yield Changes(page), False
-        await commits.flush()  # A page may show a commit of which the writer has yet to hear.
-        while (part := _first_of(made)) and made:
-            yield part, False
-        yield part.then(Changes({HEAD: records.encode(commits.head)})), True
+        last = Changes(page)
+        if start:
+            yield last, False
+            await commits.flush()  # A page may show a commit of which the writer has yet to hear.
+            while (part := _first_of(made)) and made:
+                yield part, False
+            last = part.then(Changes({HEAD: records.encode(commits.head)}))
     finally:
         commits.listeners.remove(listener)
+    yield last, True
 
 
 def _first_of(made: deque[Changes]) -> Changes:

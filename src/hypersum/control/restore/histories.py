@@ -129,12 +129,16 @@ def common_past(found: Sequence[History]) -> History:
 def replayed(batches: Sequence[FoundBatch]) -> list[FoundBatch]:
     """Return the last checkpoint, if there is one, and the batches that go further, in order.
 
-    A checkpoint that lacks a part serves only if there is no whole one.
+    A checkpoint that lacks a part serves only where nothing whole goes on from the batches before it.
     """
     checkpoints = (batch for batch in batches if not batch.after)
     run = sorted(checkpoints, key=lambda batch: (batch.lacks_parts, -batch.through))[:1]
     for batch in sorted(batches, key=lambda batch: (batch.through, batch.after)):
-        if not run or (batch.through > run[-1].through and not batch.lacks_parts):
+        reached = run[-1].through if run else -1
+        has_better = batch.lacks_parts and any(
+            one.after <= reached < one.through and not one.lacks_parts for one in batches
+        )
+        if batch.through > reached and not has_better:
             run.append(batch)
     return run
 
