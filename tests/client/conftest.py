@@ -28,8 +28,7 @@ def past_day(days=count()):  # noqa: B008
 
 
 @pytest.fixture(autouse=True)
-def _own_state(tmp_path_factory, monkeypatch):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+def _own_cache(tmp_path_factory, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path_factory.mktemp("cache")))
     monkeypatch.delenv("HYPERSUM_STORE", raising=False)
 

@@ -61,8 +61,7 @@ def recording(folder, interface="eth0"):
 
 
 @pytest.fixture
-def tap(tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))  # Each test's spool has the same path.
+def tap(tmp_path):
     with ExitStack() as stack:
         yield Tap(stack, tmp_path / "log")
 
