@@ -105,7 +105,8 @@ A folder that has served keeps the date of its tenure as its word. So a catalog 
 | The file system's id and the inode | XFS makes that id from the device's number |
 | The inode alone | Every ext4 disk's root is 2, so a copy from disk to disk would pass |
 | A check of the label against its own folder | The original that stays under the mount point passes it. Only the catalog knows which came last |
-| **The inode and its time of birth, in the catalog** | Chosen. One call to `statx` gives both, and no copy can set them |
+| The inode and its time of birth | Built first. An overlay numbers its folders anew at each mount ([Y1111](bugs/Y1111.md)) |
+| **The time of birth, in the catalog** | Chosen. `statx` gives it, and no copy can set it. The inode serves where there is none |
 
 | How a word names the disk that it replaces | Verdict |
 | --- | --- |

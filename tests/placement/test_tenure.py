@@ -189,10 +189,20 @@ def test_a_restore_waits_for_the_disk(tmp_path, hidden):
     run(scenario, tmp_path)
 
 
+def test_the_inode_counts_only_where_there_is_no_time_of_birth(tmp_path):
+    def places(*found):
+        with patch("hypersum.node.tenure._statx", side_effect=found):
+            return len({place_of(tmp_path) for _ in found})
+
+    assert places((2, 9, 5), (3, 9, 5)) == 1
+    assert places((2, 9, 5), (2, 9, 6), (2, 8, 5), (2, 0, 0), (3, 0, 0)) == 5
+
+
 def test_a_place_outlasts_a_move_and_a_change_of_mode_but_no_copy_has_it(tmp_path):
     (folder := tmp_path / "a").mkdir()
-    place = place_of(folder)
-    (folder / "file").touch()
+    place, born_ns = place_of(folder), folder.stat().st_mtime_ns
+    while (folder / "file").touch() or (folder / "file").stat().st_mtime_ns <= born_ns:
+        pass  # Until the clock has ticked.
     folder.chmod(0o700)
     assert place_of(moved := folder.rename(tmp_path / "b")) == place
     assert place_of(shutil.copytree(moved, folder)) != place

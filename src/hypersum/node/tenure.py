@@ -21,14 +21,19 @@ _STATX = struct.Struct("=32xQ40xqI164x")  # The inode, and its birth in seconds 
 
 
 def place_of(folder: Path) -> str:
-    """Name a folder by its inode and that one's birth, which no copy has and no reboot changes.
+    """Name a folder by its time of birth, which no copy has and no reboot changes, or else by its inode.
 
-    Devices are renumbered, and so are the ids of file systems such as XFS.
+    Devices are renumbered, and so are the ids of file systems such as XFS, and an overlay's inodes.
     """
+    inode, *birth = _statx(folder)
+    return xxh3_64_hexdigest(repr(birth if any(birth) else inode).encode())
+
+
+def _statx(folder: Path) -> tuple[int, ...]:
     found, libc = ctypes.create_string_buffer(_STATX.size), ctypes.CDLL(None, use_errno=True)
     if libc.statx(_AT_FDCWD, bytes(folder), 0, _STATX_INO | _STATX_BTIME, found):
         raise OSError(code := ctypes.get_errno(), os.strerror(code), str(folder))
-    return xxh3_64_hexdigest(repr(_STATX.unpack(found.raw)).encode())
+    return _STATX.unpack(found.raw)
 
 
 def is_elsewhere(member: Member, old: Member) -> bool:
