@@ -198,6 +198,9 @@ def test_a_day_waits_for_each_ledger_of_its_tap(hosts, cluster, past_day, ending
     one.link.publish(past_day)
     told = run("stats", past_day, *at).err
     assert ("has files of only 1 of its 2 writers" in told) == (ending != "it sends")
+    if ending in ("it sends", "--done"):  # Neither a later writer nor one that is taken back was lacking.
+        one.link.call(api.SetTap(one.tap, True, writers=3 if ending == "it sends" else 1))
+        assert "has files of only" not in run("stats", past_day, *at).err
 
 
 @pytest.mark.parametrize("change", [api.Delete, api.WithdrawSignOff])
@@ -266,11 +269,11 @@ def test_a_stopped_watchers_folder_on_a_cloned_disk_is_no_folder_of_this_one(one
     one.watcher.close()
 
 
-def test_a_disk_that_release_0_10_0_has_left_holds_no_later_day(one):
+def test_a_disk_that_release_0_10_0_has_left_holds_no_day(one):
     one.other.close()
     path = state.claim_path(one.other.cluster, name := one.other.presence.watcher)
     path.write_text(
         json.dumps({key: json.loads(path.read_text())[key] for key in ("folders", "taps", "places")})
     )
-    one.watcher.book("east").put(DISKS, (name, one.second, "disk"), "2026-12-01")
+    one.watcher.book("east").put(DISKS, (name, one.second, "disk"), MONDAY)
     assert signs_off(one)

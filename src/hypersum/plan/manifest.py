@@ -226,6 +226,7 @@ class Manifest(Struct, frozen=True):
     other_lives: dict[str, int] = {}  # Nor this: where an archive has the day too, with how many packets.
     measured: Measured | None = None  # Never stored either: that of its `Snapshot`.
     silent_taps: tuple[str, ...] = ()  # Unlisted taps that are in the day before, and not in this one.
+    declared: dict[str, int] = {}  # The `writers` of the taps that had several when it was written.
     drops: dict[str, tuple[Drop, ...]] = {}  # Of the taps that have some. None has before release 0.10.0.
     merged: dict[str, dict[int, int]] = {}  # The same for `HourCount.merged`, by hour.
     retracted: tuple[Retracted, ...] = ()  # Every file that has ever been retracted from the day.

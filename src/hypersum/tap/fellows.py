@@ -15,7 +15,6 @@ from hypersum.capture import names
 from hypersum.client.net.threads import meanwhile
 from hypersum.tap import state
 from hypersum.tap.book import DISKS, Book
-from hypersum.tap.days import unsigned
 from hypersum.tap.disk import writers
 from hypersum.tap.disk.facts import Unfinished
 from hypersum.tap.disk.mounts import Disk
@@ -78,10 +77,8 @@ class Fellows:
                 yield _Absent(claim, list(self._disks_of(watcher, claim)))
 
     def _disks_of(self, watcher: str, claim: state.Claim) -> Iterator[Disk]:
-        """Release 0.10.0 never asked for an old disk's claim to be ended. That holds only its own days."""
-        since = "" if claim.host else min(unsigned(self._book, before="~"), default="")
-        rows = self._book.tables[DISKS].items()
-        return (Disk(*place) for (name, *place), day in rows if name == watcher and day >= since)
+        """Release 0.10.0 never asked for an old disk's claim to be ended, so its claims have none."""
+        return (Disk(*place) for name, *place in self._book.tables[DISKS] if name == watcher and claim.host)
 
     def _unsent(self, one: Unfinished | File) -> Iterator[Unfinished]:
         if isinstance(one, Unfinished):

@@ -245,6 +245,7 @@ class Round:
         unsigned_taps: Sequence[str] = (),
         signed_off: Sequence[str] = (),
         silent_taps: Sequence[str] = (),
+        declared: Mapping[str, int] = {},
         retracted: Sequence[Retracted] = (),
         now_s: float | None = None,
     ) -> tuple[Snapshot, Contents]:
@@ -262,6 +263,7 @@ class Round:
             timeline=self.timeline,
             signed_off=tuple(signed_off),
             silent_taps=tuple(silent_taps),
+            declared=dict(declared),
             retracted=tuple(retracted),
             rules=contents.rules,
             crowds=dict(contents.coverage.crowds) if contents.coverage else {},

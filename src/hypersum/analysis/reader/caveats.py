@@ -49,7 +49,6 @@ NAMES_SHOWN = 10
 GAPPED_TAPS_SHOWN = 3
 GAPS_SHOWN = 2  # Of one tap.
 LAG_S = 60
-CROWDS_FORMAT = 4  # An earlier manifest may not say how many files a tap has at once.
 OLD_DAYS_KEPT = 400
 
 # The gaps of snapshots that an earlier release wrote. Lists are named by digests, so these can't go stale.
@@ -123,13 +122,10 @@ def _of_day(source: Source, selection: Selection, manifest: Manifest, *, is_own:
         if gaps := {tap: own for tap, own in gaps.items() if tap in manifest.taps or tap not in unsigned}:
             times = {tap: [(gap.start_s, gap.end_s) for gap in own] for tap, own in gaps.items()}
             yield Caveat(day, "gaps", doubt + _gaps_text(day, gaps), tuple(gaps), times)
-    if short := {
-        tap: n for tap, n in _fewer_writers(manifest) if not selection.taps or tap in selection.taps
-    }:
-        shown = list(short.items())[:GAPPED_TAPS_SHOWN]
-        parts = [f"{tap} has files of only {n} of its {manifest.writers[tap]} writers" for tap, n in shown]
+    if short := {tap: text for tap, text in _fewer_writers(manifest) if tap in (selection.taps or [tap])}:
+        shown = [*short.values()][:GAPPED_TAPS_SHOWN]
         more = f"; so have {len(short) - len(shown):,} more taps" * (len(short) > len(shown))
-        yield Caveat(day, "writers", doubt + "; ".join(parts) + more, tuple(short))
+        yield Caveat(day, "writers", doubt + "; ".join(shown) + more, tuple(short))
     if crowds := overlaps_of(manifest, selection.hours_of(day)):
         times = {tap: [(crowd.start_s, crowd.end_s) for crowd in own] for tap, own in crowds.items()}
         yield Caveat(day, "overlap", _overlaps_text(manifest, crowds), tuple(crowds), overlaps=times)
@@ -144,13 +140,16 @@ def _of_day(source: Source, selection: Selection, manifest: Manifest, *, is_own:
         yield Caveat(day, "older_rule", text)
 
 
-def _fewer_writers(manifest: Manifest) -> Iterator[tuple[str, int]]:
-    """Yield the most files that a tap ever has at once, if it has declared more. No gap shows that."""
-    if manifest.of_cluster and manifest.format >= CROWDS_FORMAT and not is_unfinished(manifest):
-        for tap, declared in sorted(manifest.writers.items()):
-            most = max((crowd.files for crowd in manifest.crowds.get(tap, ())), default=1)
-            if most < declared and tap in manifest.taps and any(manifest.taps[tap].packets):
-                yield tap, most
+def _fewer_writers(manifest: Manifest) -> Iterator[tuple[str, str]]:
+    """Yield each tap that never has as many files at once as it has writers. No gap shows that.
+
+    A writer that was declared later wasn't there yet, and one that was taken back was a mistake.
+    """
+    for tap, declared in () if is_unfinished(manifest) else manifest.declared.items():
+        most = max((crowd.files for crowd in manifest.crowds.get(tap, ())), default=1)
+        writers = min(declared, manifest.writers.get(tap, 1))
+        if most < writers and tap in manifest.taps and any(manifest.taps[tap].packets):
+            yield tap, f"{tap} has files of only {most} of its {writers} writers"
 
 
 def _retractions(manifest: Manifest, taps: Collection[str]) -> Iterator[Caveat]:

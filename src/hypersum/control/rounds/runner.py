@@ -251,6 +251,7 @@ class Runner:
             unsigned_taps=[tap for tap in unsigned if tap in expected],
             signed_off=sorted(taps.difference(unsigned)),
             silent_taps=[tap for tap in self._senders_before(name) if tap not in contents.taps],
+            declared={tap: n for tap, n in sorted(state.writers.items()) if n > 1 and tap in contents.taps},
             retracted=as_listed(index.retractions.of(name), day, ledger, contents.cutoff),
             now_s=self._term.now_s(),
         )
