@@ -23,12 +23,25 @@ It also took an append, a day's part or what a receipt adds for the file, in fiv
 - **A scout needs only the receipts of its second.** All the holders are gathered only if it is found, which nearly always means a true copy or merge.
 - **A file is put together in `plan/files.py` alone,** from the receipts that have its `start`. Only its last receipt in the first day that is searched does that, so no page need remember which files have been seen.
 
+## What it costs
+
+These are single runs in one process, on a machine that had five times as much work as cores. The day's files are of 40 listed taps, and have 110 packets each.
+
+| An unlisted tap's file of the whole day | Files in the day | Offers | The longest, ms of CPU | All, s | The largest answer, kB |
+| --- | --- | --- | --- | --- | --- |
+| Of 120 packets | 115,200 | 59 | 19 | 0.9 | Under 1 |
+| As large as a tap's day | 115,200 | 1,300 | 42 | 27 | 6 |
+
+On three real nodes, L1001's file took 2.4 s for 8.2, and another tap's slowest upload 0.27 s for 6.4.
+
 ## What failed
 
 - **Beginning again when a compaction straddles the cursor.** A receipt that had been compacted long before straddles it too, so one seed never ended. The node now drops the appends that a later holder stands for.
 - **Clearing a file by what one receipt adds.** A longer copy adds nothing before midnight, yet it spoke for its file there, and seven merges in 400 seeds counted. Its whole capture is looked at.
 - **Calling a file a refill if it adds its beginning's packets again.** A short beginning is added again by each further file that goes on from it, so a filter with a filler counted.
 - **Looking for a short capture's longer copies only in its own day.** After a deletion they may be left only in another.
+
+Two shortcuts around deleted days each let a copy count ([Z1101](bugs/Z1101.md), [Z1102](bugs/Z1102.md)).
 
 `tests/client/test_whole_files.py` found the first three. It sends files in random cuts, appends and compactions around a midnight, with pages as small as one look, and compares each later verdict with a model that sees only whole files.
 

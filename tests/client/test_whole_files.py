@@ -273,3 +273,28 @@ def test_a_build_reads_a_long_file_once_for_all_the_short_ones_that_wait(tmp_pat
     assert len(build(paths, tmp_path / "store", jobs=1).copies) == 1
     assert cells_of(tmp_path / "store", DAYS[0]) == wire.cells(merged(long, *shorts))
     assert sum("long" in name for name in readings) <= 3  # The first may be early, and a proof takes one.
+
+
+def test_a_copy_is_no_refill_for_beginning_as_a_file_does_that_has_lost_a_day():
+    async def scenario(days):
+        await follow(days, packets, 250)
+        await days.forget(DAYS[0])
+        with pytest.raises(Refused, match=f"is a copy outside {DAYS[0]}"):
+            await days.send(wire.pcap(packets[:800] + packets[801::2]))
+        await days.send(wire.pcap(packets))
+        await require_all(days, packets)
+
+    packets = link(1200, start_us=MIDNIGHT_US - 60 * US)
+    with_days(scenario)
+
+
+def test_an_early_copy_that_comes_last_hides_no_day_that_its_file_has_lost():
+    async def scenario(days):
+        for end in 600, 1200, 300:
+            await days.send(wire.pcap(packets[:end]))
+        await days.forget(DAYS[1])
+        with pytest.raises(Refused, match=f"is a copy outside {DAYS[1]}"):
+            await days.send(wire.pcap(packets[400:800]))
+
+    packets = link(1200, start_us=MIDNIGHT_US - 60 * US)
+    with_days(scenario)

@@ -16,14 +16,14 @@ def search(stream: Stream, carry: bytes | None, query: Query, *, last: bool, is_
     """Return the marks or prints that a query asks for. A piece that `is_ordered` is read only so far."""
     if not query.probes:
         return read_prints(stream, carry, query, last=last, is_ordered=is_ordered)
-    ranks, last_us = np.frombuffer(query.probes, MARK_FIELDS)["rank"], query.times[-1][1] - 1
+    ranks, last_us = np.sort(np.frombuffer(query.probes, MARK_FIELDS)["rank"]), query.times[-1][1] - 1
     sampler = Sampler(WINDOW_PACKETS + 1, int(ranks.max()), (query.times[0][0], last_us))
     cursor, found = Cursor(stream, carry, last=last, sampler=sampler), list[Mark]()
     missing = Counter(mark.record for mark in read_marks(query.probes))
     while missing.total() and cursor.step(WINDOW_PACKETS):
         marks = np.frombuffer(sampler.marks, MARK_FIELDS)
         sampler.clear()
-        marks = marks[np.isin(marks["rank"], ranks)]
+        marks = marks[ranks.take(ranks.searchsorted(marks["rank"]), mode="clip") == marks["rank"]]
         wanted = are_wanted(query, marks["number"].astype(np.int64), marks["time_us"].astype(np.int64))
         for mark in read_marks(marks[wanted].tobytes()):
             if missing[mark.record]:
