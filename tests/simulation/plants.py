@@ -39,7 +39,7 @@ def _double_count():
 
 
 def _growing_file_counted_again():
-    return [patch.object(Ledger, guard, lambda *_: []) for guard in ("relatives", "at_same_time")]
+    return [patch.object(Ledger, guard, lambda *_, **__: []) for guard in ("relatives", "at_same_time")]
 
 
 def _shared_start_counted_again():
