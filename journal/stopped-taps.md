@@ -16,10 +16,24 @@ A tap that is in the day before and not in this one is now a gap of the whole da
 
 The manifest stores the result, so an archive and a pinned version have it too.
 
+## Keeping what is known
+
+Release 0.10.0 worked the gap out anew for each version, from a record that a deletion, an expiry or a failover emptied. So a late file lifted a gap that no packet had filled ([O1001](bugs/O1001.md), [O1002](bugs/O1002.md), [R1006](bugs/R1006.md)), and a folder had no such gap at all ([K1045](bugs/K1045.md)).
+
+| Option | Verdict |
+| --- | --- |
+| Only keep the senders of the day before through its deletion | A site that takes back only this day lacks them, and so does one whose day before is sent again |
+| Only carry the last manifest's taps on | A matrix that is made again after a loss has no manifest to read, and a day that is first published late has no last version |
+| Make a new version when the day before is published later | A round and a number for a caveat, and none for a day whose nodes are away |
+| **Both of the first two, in the publication's record, which readers join with its manifest as they do withdrawals** | Chosen |
+
+A tap that is retired afterwards stays in the gap, since the packets are as absent as before. A folder publishes at once, so there is no time to retire a tap first. There `tap retire` holds for each day after the tap's last.
+
 ## What is left
 
-- The day before must have been published by this release, and before this day's version was made.
-- A folder names no such tap. Its taps are often named after folders of one day each, and it has no way to retire one.
-- `tap retire` clears no day that is already published. `tap add --silence 24h` does.
+- A day that has already expired, or came from an archive, learns nothing from a day before that comes later, until its next version.
+- A cluster knows no senders of a day that a release before 0.10.0 published, or that 0.10.0 took back or let expire.
+- In a cluster, `tap retire` clears no day that is already published. `tap add --silence 24h` does.
+- A folder whose taps are named after their days' folders gets a gap on each day. `build` already advises `--tap` for those.
 
 `status` reads the manifests of at most seven days, and waits 2 s for them, since it is needed most while nodes are down.

@@ -23,6 +23,7 @@ from hypersum.paths import absolute, exists, is_dir, is_file, real_path
 from hypersum.plan.bands import Shape
 from hypersum.plan.manifest import MAX_WRITERS, DayInfo
 from hypersum.plan.receipt import Ack
+from hypersum.plan.stopped_taps import day_before
 from hypersum.store import durable, layout
 from hypersum.store.blob_names import NAME
 from hypersum.store.blobs import Blobs
@@ -131,6 +132,14 @@ def delete(out: Path, first: str, last: str, *, dry_run: bool = False) -> dict[s
         return asyncio.run(_Builder(crew, 1, shape, BuildResult()).delete(first, last, dry_run=dry_run))
 
 
+def retire(out: Path, taps: Sequence[str]) -> None:
+    """Have a folder miss these taps on no day after the last that each is in."""
+    _require_folder(out)
+    with _locked(out), closing(Crew(out, 0, (shape := Shape()).sample_stride)) as crew:
+        crew.blobs.prepare()
+        asyncio.run(_Builder(crew, 1, shape, BuildResult()).retire(taps))
+
+
 def _require_folder(out: Path) -> None:
     if _is_a_clusters(out) or not exists(out / CATALOG_FILE):
         raise NotFound(f"{out} is no folder made by `build`: name one, or a cluster's client.toml")
@@ -228,7 +237,7 @@ class _Builder:
         """By tap, how many files it writes at once, if that has been said. Any other has one writer."""
         return {name: tap.writers for name, tap in self.taps.items()}
 
-    def _set_taps(self, names: Iterable[str], **words: int) -> None:
+    def _set_taps(self, names: Iterable[str], **words: int | str) -> None:
         told = {name: replace(self.taps.get(name, layout.FolderTap()), **words) for name in names}
         self.taps |= told
         self.index.commits.stage({layout.FOLDER_TAPS + name: tap for name, tap in told.items()})
@@ -270,9 +279,22 @@ class _Builder:
             for name in () if dry_run else found:
                 with suppress(*DAMAGE):  # Its receipts name its neighbours, but it goes all the same.
                     await self.index.ledger(name)
+                await self._rounds().with_senders(name)
                 self.index.delete(name)
                 changed.append(name)
         return found
+
+    async def retire(self, taps: Sequence[str]) -> None:
+        async with self._writing():
+            days = [await self._rounds().with_senders(name) for name in sorted(self.index.days)]
+            last = {
+                tap: day_before(day.day) for day in days if day.publication for tap in day.publication.silent
+            }
+            last |= {tap: day.day for day in days for tap in day.unlisted_senders}
+            if unknown := [tap for tap in taps if tap not in last]:
+                raise NotFound(f"{self.out} has no tap {unknown[0]!r}: see `hypersum taps DAY`")
+            for tap in taps:
+                self._set_taps([tap], retired_after=last[tap])
 
     @asynccontextmanager
     async def _writing(self) -> AsyncIterator[list[str]]:

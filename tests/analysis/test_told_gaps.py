@@ -5,9 +5,11 @@ from itertools import cycle
 import pytest
 
 import hypersum
+from hypersum.analysis.reader.measured import wait_for as wait_for_bytes
 from hypersum.periods import DAY_S, start_s
+from hypersum.plan.stopped_taps import day_after
 from tests.capture import forms
-from tests.client.commands import json_lines, run
+from tests.client.commands import json_lines, run, write
 from tests.ops.days import connect
 
 FIRST, SECOND, THIRD = "2026-01-01", "2026-01-02", "2026-01-03"
@@ -74,3 +76,97 @@ def test_a_tap_that_was_retired_is_not_missed(two_taps):
     client.upload("east", "second", capture(SECOND, 0))
     client.publish(SECOND)
     assert gaps_for_readers(store, SECOND) == []
+
+
+WEST_MISSING = [(SECOND, "gaps", {"west": [[0, DAY_S]]})]
+
+
+def send_second(client, seed=0):
+    client.upload("north" if seed else "east", "second", capture(SECOND, 2 * seed))
+    client.publish(SECOND)
+
+
+def test_nothing_but_its_packets_lifts_a_stopped_taps_gap(two_taps):
+    client, store = two_taps
+    send_second(client)
+    run("delete", FIRST, "--store", store)
+    send_second(client, 1)
+    assert gaps_for_readers(store, SECOND) == WEST_MISSING
+    client.upload("east", "first", capture(FIRST, 0))
+    client.publish(FIRST)
+    run("tap", "retire", "west", "--store", store)
+    client.rebuild(SECOND)
+    assert gaps_for_readers(store, SECOND) == WEST_MISSING
+
+
+@pytest.mark.parametrize("word", [(), ("--unarchived",)], ids=["expired", "deleted"])
+def test_the_day_before_may_have_left_the_cluster(two_taps, tmp_path, word):
+    client, store = two_taps
+    wait_for_bytes(client, client.manifest(FIRST), may_move=True)
+    hypersum.open(store).archive(FIRST, to=tmp_path / "archive", expire_here=True)
+    run("delete", FIRST, *word, "--store", store)
+    send_second(client)
+    assert gaps_for_readers(store, SECOND) == WEST_MISSING
+
+
+def test_or_be_published_later(start_cluster, tmp_path):
+    with connect(cluster := start_cluster(1)) as client:
+        send_second(client)
+        client.upload("west", "first", capture(FIRST, 1))
+        client.publish(FIRST)
+        wait_for_bytes(client, client.manifest(SECOND), may_move=True)
+    hypersum.open(store := cluster.client_file).archive(SECOND, to=tmp_path / "archive", expire_here=True)
+    assert gaps_for_readers(store, SECOND) == gaps_for_readers(tmp_path / "archive", SECOND) == WEST_MISSING
+    run("delete", SECOND, "--store", store)
+    assert gaps_for_readers(store, SECOND) == WEST_MISSING
+
+
+@pytest.mark.parametrize("order", ["day before first", "day before last", "the day itself", "retired"])
+def test_a_new_site_misses_the_tap_too(two_taps, start_cluster, tmp_path, order):
+    old, store = two_taps
+    send_second(old)
+    hypersum.open(store).archive("all", to=tmp_path / "archive")
+    with connect(new := start_cluster(1)) as client:
+        if order == "day before last":
+            send_second(client)
+        day = SECOND if order == "the day itself" else FIRST
+        hypersum.open(new.client_file).take_back(day, source=tmp_path / "archive")
+        if order == "retired":
+            run("tap", "retire", "west", "--store", new.client_file)
+        if order != "day before last":
+            send_second(client, 1)
+    assert gaps_for_readers(new.client_file, SECOND) == ([] if order == "retired" else WEST_MISSING)
+
+
+def build(tmp_path, day, *taps):
+    for seed, tap in taps:
+        write(tmp_path / day / tap / f"{seed}.pcap", capture(day, seed))
+    run("build", tmp_path / day, "--out", tmp_path / "store")
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["in order", "the day before last"])
+def test_a_folder_follows_the_same_rule(tmp_path, order):
+    for day, *taps in [(FIRST, (0, "east"), (1, "west")), (SECOND, (0, "east"))][::order]:
+        build(tmp_path, day, *taps)
+    store = tmp_path / "store"
+    assert gaps_for_readers(store, SECOND) == WEST_MISSING
+    run("delete", FIRST, "--store", store)
+    build(tmp_path, SECOND, (2, "north"))
+    run("rebuild", SECOND, "--store", store)
+    assert gaps_for_readers(store, SECOND) == WEST_MISSING
+    build(tmp_path, SECOND, (1, "west"))
+    assert gaps_for_readers(store, SECOND) == []
+
+
+def test_a_tap_that_a_folder_retires_is_missed_only_before_its_last_day(tmp_path):
+    for day in FIRST, SECOND, THIRD, (fourth := "2026-01-04"):
+        build(tmp_path, day, (0, "east"), *[(1, "west")] * (day in (FIRST, THIRD)))
+    store = tmp_path / "store"
+    assert gaps_for_readers(store, fourth)
+    assert "no tap 'north'" in run("tap", "retire", "north", "--store", store, code=1).err
+    run("tap", "retire", "west", "--store", store)
+    assert (gaps_for_readers(store, SECOND), gaps_for_readers(store, fourth)) == (WEST_MISSING, [])
+
+
+def test_the_calendars_last_day_has_no_later_one():
+    assert [day_after(day) for day in ("9999-12-30", "9999-12-31")] == ["9999-12-31"] * 2

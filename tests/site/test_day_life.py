@@ -293,7 +293,7 @@ class Life:
             self.send()
         if not self.model.expired:
             self.expire()
-        if not self.model.expired or self.is_set_aside() or self.is_replaced():
+        if not self.model.expired or self.is_set_aside() or self.is_replaced() or self.is_passed_over():
             return
         before = links()
         self.site.send_today()
@@ -318,6 +318,13 @@ class Life:
     def is_replaced(self):
         return self.expired_entry(Archive.is_replaced)
 
+    def is_passed_over(self):
+        """By the cells of each, the home's readers don't get the life as which the day expired."""
+        life = self.expired_entry(lambda _, entry: entry.life)
+        with suppress(Undecided):
+            return cells_of(self.home, DAY) != cells_of(f"{self.home}#{life}", DAY)
+        return True
+
     def check(self):
         signed_off = set(self.site.signed_off(DAY))
         assert self.model.taps(True) <= signed_off and not self.model.taps(False) & signed_off
@@ -331,6 +338,10 @@ class Life:
         elif self.model.expired and self.is_replaced():
             assert self.went_back
             with pytest.raises(NotFound, match="a later life"):
+                self.site.client.manifest(DAY)
+        elif self.model.expired and self.is_passed_over():
+            assert self.went_back
+            with pytest.raises(NotFound, match=r"readers get other files|several lives"):
                 self.site.client.manifest(DAY)
         elif self.model.expired and self.went_back:  # Its life may have gone on in the home.
             assert cells_of(self.site.store, DAY) >= self.surely_right()

@@ -344,3 +344,23 @@ def test_no_routine_step_lets_a_late_file_replace_a_whole_day(start_cluster, day
     wait_for(site.client.days, "the day falls due")
     site.client.rebuild(day) if step == "a rebuild" else site.call(api.SignOff("tap1", day))
     assert site.archive(day, tmp_path).undecided and is_refused(tmp_path, day)
+
+
+@pytest.mark.parametrize("lost", ["a retraction", "a late file"])
+def test_a_site_that_has_gone_back_reads_no_life_that_its_archive_passes_over(site, day, tmp_path, lost):
+    site.send(day, 1, 2)
+    go_back = site.image(tmp_path / "image")
+    if lost == "a retraction":
+        run("retract", day, "--tap", "tap2", "--store", site.store)
+    site.send(day, *[3] * (lost == "a late file"))
+    site.archive(day, place := tmp_path / "archive", expire_here=True)
+    right = cells_of(place, day)
+    go_back()
+    assert "`delete --wrong` the day and take it back" in site.archive(day, place).warning
+    site.expire(day, place)
+    with pytest.raises(NotFound, match="readers get other files"):
+        cells_of(site.store, day)
+    run("delete", day, "--wrong", "--store", site.store)
+    assert not site.archive(day, place).warning and cells_of(place, day) == right
+    site.take_back(day, place)
+    assert not site.archive(day, place).warning and cells_of(site.store, day) == cells_of(place, day) == right

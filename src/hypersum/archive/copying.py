@@ -144,7 +144,13 @@ def copy_days(
             outcome.elsewhere = not entry
         own = [*own, entry] if entry else own
         outcome.undecided = _why_refused(archive, day.day, own)
-        for other in archive.standing(own) if checks else ():
+        standing = archive.standing(own)
+        if entry in standing and not outcome.undecided and (given := archive.preferred_to(entry, standing)):
+            outcome.passed_over = (
+                f"the archive's readers get {day.day} from {archive.life_text(given)}, which has other files "
+                "than the cluster's: `delete --wrong` the day and take it back, or `--choose` a life"
+            )
+        for other in standing if checks else ():
             if other != entry:
                 outcome.version = outcome.version or other.version
                 outcome.checked_bytes += archive.read_back(other, pool.map)

@@ -33,6 +33,7 @@ from hypersum.plan.manifest import DayInfo, Manifest, Measured, Part
 from hypersum.plan.receipt import Receipt
 from hypersum.plan.retracted import Retracted
 from hypersum.plan.retraction import counts, without
+from hypersum.plan.stopped_taps import with_silent
 from hypersum.plan.stored import Ref
 from hypersum.protocol.api import Version
 from hypersum.store.payload import TRAILER_BYTES, trailer
@@ -335,17 +336,22 @@ class Archive(Source):
         shown = [entry for entry in shown if not self.is_set_aside(entry)]
         return sorted(shown, key=lambda entry: (entry.packets, entry.written_ms), reverse=True)
 
+    def _are_equal(self, entry: Entry, other: Entry) -> bool:
+        """Whether two entries have the same files."""
+        with suppress(Corrupt, NotFound):
+            own, theirs = (replace(self.version(one).snapshot, version=0) for one in (entry, other))
+            return all(goes_on_from(a, self.part, b, self.part) for a, b in permutations((own, theirs)))
+        return entry.packets == other.packets  # Only their names are left to go by.
+
     def is_replaced(self, entry: Entry) -> bool:
         """Whether no life that stands has just the files of this entry, which is the newest of its own."""
-
-        def is_equal(other: Entry) -> bool:
-            with suppress(Corrupt, NotFound):
-                own, theirs = (replace(self.version(one).snapshot, version=0) for one in (entry, other))
-                return all(goes_on_from(a, self.part, b, self.part) for a, b in permutations((own, theirs)))
-            return entry.packets == other.packets  # Only their names are left to go by.
-
         standing = self.standing(self.all_entries().get(entry.day, ()))
-        return not (any(one.life == entry.life for one in standing) or any(map(is_equal, standing)))
+        return not any(one.life == entry.life or self._are_equal(entry, one) for one in standing)
+
+    def preferred_to(self, entry: Entry, standing: list[Entry]) -> Entry | None:
+        """Return the entry that readers get, if it has other files than this one. Raise if they get none."""
+        given = self.for_readers(standing)
+        return None if given.life == entry.life or self._are_equal(entry, given) else given
 
     def newest(self, day: str) -> list[Entry]:
         """Return the entries that stand for a day, of which there is at least one."""
@@ -440,7 +446,7 @@ class Archive(Source):
                         found
                     )
         return replace(
-            manifest.without_sign_offs(withdrawn),
+            with_silent(manifest.without_sign_offs(withdrawn), snapshot.silent),
             version=snapshot.version,  # A day that was taken back may have got another.
             doubtful=last.doubtful or found.has_lasting_doubt,
             expired=manifest.cutoff,

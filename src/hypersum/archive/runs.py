@@ -37,6 +37,7 @@ class Outcome(Struct):
     set_aside: list[str] = []  # The archive's lives that the operator had deleted as wrong.
     undecided: str = ""  # Why the archive's readers are refused the day.
     outdated: str = ""  # Set if the cluster serves a version that the archive has set aside.
+    passed_over: str = ""  # Or one in whose place the archive's readers get other files.
     taps_wait: str = ""  # Set if taps keep its files for a home archive, and there is none.
     aged_out: bool = False  # It has expired, and is older than the archive keeps objects.
     thinned: bool = False  # This run has taken its hours and minutes out of the archive.
@@ -45,7 +46,7 @@ class Outcome(Struct):
     @property
     def warning(self) -> str:
         """What the operator must settle, though the day didn't fail."""
-        return self.undecided or self.outdated or self.taps_wait
+        return self.undecided or self.outdated or self.passed_over or self.taps_wait
 
 
 def parse_range(days: str) -> tuple[str, str]:

@@ -24,6 +24,7 @@ from hypersum.cli.common import (
 )
 from hypersum.cli.making import Mirror, Writers
 from hypersum.errors import HypersumError
+from hypersum.paths import is_dir
 from hypersum.periods import DAY_S, parse_day
 
 SALVAGE_PATIENCE_S = 600.0
@@ -84,6 +85,10 @@ def retire_taps(
     ] = None,
 ) -> None:
     """Stop waiting for taps. What they have sent stays, and they can still send."""
+    if is_dir(store):
+        from hypersum import build
+
+        return build.retire(store, names)
     from hypersum.protocol import api
 
     if ledger is None:

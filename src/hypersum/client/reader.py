@@ -29,6 +29,7 @@ from hypersum.errors import (
 from hypersum.plan import records
 from hypersum.plan.archived import is_archived
 from hypersum.plan.manifest import DayInfo, Manifest, Part
+from hypersum.plan.stopped_taps import with_silent
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api, asking
 from hypersum.store.blob_names import SCRATCH
@@ -84,7 +85,7 @@ class Reader(Requester):
             data = records.checked(found, found.manifest or self.part(found))
             last[:] = [(found.digest, manifest := records.decode_manifest(data, found.ref))]
         return replace(
-            manifest.without_sign_offs(found.withdrawn),
+            with_silent(manifest.without_sign_offs(found.withdrawn), found.silent),
             doubtful=found.doubtful,
             expired=found.expired,
             of_cluster=True,

@@ -33,6 +33,9 @@ class Snapshot(Struct, frozen=True, omit_defaults=True):
     ] = ()  # Taps whose sign-offs, which its manifest may name, were withdrawn since.
     measured: Measured | None = None  # An earlier release's bytes and services, while they are needed.
     table: Table | None = None  # None if it has none, and will get none.
+    silent: tuple[
+        str, ...
+    ] = ()  # Taps that a publication misses, some perhaps since its manifest was written.
 
     @property
     def is_whole(self) -> bool:
@@ -121,7 +124,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
     ] = {}  # Of the files of `lost`. A restore or an earlier release may omit some.
     off_site_files: bytes = b""  # A digest of the files of `off_site`, unless an earlier release let it go.
     writers: dict[str, int] = {}  # From its archive: those of the taps that have several.
-    unlisted_senders: tuple[str, ...] = ()  # The taps in its publication that were not listed.
+    unlisted_senders: tuple[str, ...] = ()  # The taps in its last publication that were not listed.
     retracting: bool = False  # Its next round starts from nothing, without the files that are retracted.
     retractions: int = 0  # How many such rounds it has had.
     # The receipts from this index on are known to have their notes of equal files: see `store/equals.py`.
@@ -312,6 +315,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
             last_version=self.last_version,
             deleted=tombstone,
             neighbours=self.neighbours,
+            unlisted_senders=self.unlisted_senders,
             withdrawals=withdrawn,
             withdrawal_ids=tuple(pair for pair in self.withdrawal_ids if pair[0] in withdrawn),
             doubted_s=now_s if self.doubtful else self.doubted_s,
@@ -329,6 +333,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
             lost=self.lost,
             lost_digests=self.lost_digests,
             neighbours=self.neighbours,
+            unlisted_senders=self.unlisted_senders,
             signed_off=self.signed_off,
             signed_s=self.signed_s,
             withdrawals=self.withdrawals,

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from hypersum.archive.expiring import entry_of_expired
 from hypersum.archive.objects import SILENT_S, ArchiveFailure, require_place
-from hypersum.archive.reading import Archive, mapped
+from hypersum.archive.reading import Archive, Undecided, mapped
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable, from_status
 from hypersum.node.follower import Follower
 from hypersum.node.storage import MAX_OFFSET, MAX_READ_BYTES
@@ -145,6 +145,11 @@ def _found(day: api.HeldDay, number: int | None, archive: Archive) -> api.Found:
         raise NotFound(f"it has been withdrawn, or another life has been chosen in {archive.address}")
     if archive.is_replaced(entry):
         raise NotFound(f"a later life has other files, and only {archive.address} has that")
+    try:
+        if other := archive.preferred_to(entry, archive.newest(day.day)):
+            raise NotFound(f"the archive's readers get other files, from {archive.life_text(other)}")
+    except Undecided as error:
+        raise NotFound(str(error)) from None
     if number not in (None, entry.version):
         raise NotFound(f"only its last version, {entry.version}, is read from the archive")
     version = archive.version(entry).joined(day.marks)
@@ -162,4 +167,5 @@ def _found(day: api.HeldDay, number: int | None, archive: Archive) -> api.Found:
         manifest=data,
         writers=version.writers,
         table=snapshot.table,
+        silent=snapshot.silent,
     )

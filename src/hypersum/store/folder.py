@@ -11,6 +11,7 @@ from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.plan.manifest import DayInfo, Manifest, Part, ReceiptList
 from hypersum.plan.receipt import Receipt
+from hypersum.plan.stopped_taps import with_silent
 from hypersum.plan.stored import Ref
 from hypersum.store import format1, layout
 from hypersum.store.blobs import Blobs
@@ -53,8 +54,11 @@ class Folder(Source):
         data = self.part(found.manifest)
         if records.unpack(data, records.Versioned).format > 1:
             taps = layout.folder_taps(read_file(self._catalog, layout.FOLDER_TAPS))
+            manifest = with_silent(records.decode_manifest(data, found.manifest.ref), found.silent)
+            retired = {name for name, tap in taps.items() if tap.retired_after and tap.retired_after < day}
             return replace(
-                records.decode_manifest(data, found.manifest.ref),
+                manifest,
+                silent_taps=tuple(tap for tap in manifest.silent_taps if tap not in retired),
                 measured=found.measured,
                 table=found.table,
                 writers={name: tap.writers for name, tap in taps.items() if tap.writers > 1},

@@ -30,6 +30,7 @@ class FolderTap(Struct, frozen=True, omit_defaults=True):
 
     writers: int = 1
     mirror: bool = False
+    retired_after: str = ""  # Its last day, once the operator has retired it. No later day misses it.
 
 
 def folder_taps(entries: Mapping[str, bytes]) -> dict[str, FolderTap]:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.errors import Corrupt, InvariantError, NotFound, Unavailable
 from hypersum.paths import exists
-from hypersum.plan import sifting
+from hypersum.plan import records, sifting, stopped_taps
 from hypersum.plan.bands import Band, Shape, Worker
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
@@ -34,6 +34,11 @@ from hypersum.work.table import Step
 KEEP_VERSIONS_S = 3600
 DAMAGE = Corrupt, NotFound, InputLost
 PACKETS_ONLY = "it was built with --packets-only"
+
+
+def _is_never(_: str) -> bool:
+    """A folder publishes at once, so a tap is retired only afterwards, and its readers apply that."""
+    return False
 
 
 class FolderRounds:
@@ -115,11 +120,27 @@ class FolderRounds:
         """Publish what a round has added. With a `table`, that takes the place of the day's."""
         index = self._index
         retracted = as_listed(index.retractions.of(day.day), day, ledger, contents.cutoff)
-        pointer, _ = await round_.write(contents, version=day.last_version + 1, retracted=retracted)
-        index.point(day.day, replace(pointer, table=table), round_.listed)
-        day = index.day(day.day)
+        before = await self.with_senders(stopped_taps.day_before(day.day))
+        silent = stopped_taps.silent_taps(index.day(day.day), before, contents.taps, _is_never)
+        pointer, _ = await round_.write(
+            contents, version=day.last_version + 1, silent_taps=silent, retracted=retracted
+        )
+        index.point(day.day, replace(pointer, table=table, silent=silent), round_.listed)
+        day = replace(index.day(day.day), unlisted_senders=tuple(sorted(contents.taps)))
+        index.put(
+            stopped_taps.after(await self.with_senders(stopped_taps.day_after(day.day)), day, _is_never)
+        )
         day = day.with_only(table) if table else day
         index.put(day.pruned(time.time(), keep_versions_s=KEEP_VERSIONS_S, keep_snapshots_s=0))
+
+    async def with_senders(self, name: str) -> Day:
+        """Return a day with its taps, which an earlier release noted only in the manifest."""
+        if (day := self._index.day(name)).publication and not day.unlisted_senders:
+            with suppress(*DAMAGE):
+                data = await self._crew.part(root := day.publication.manifest)
+                taps = records.decode_manifest(data, root.ref).taps
+                self._index.put(replace(self._index.day(name), unlisted_senders=tuple(sorted(taps))))
+        return self._index.day(name)
 
     async def add_table(self, name: str, *, packets_only: bool = False) -> None:
         """Give the day's newest version its table, or record why it has none.

@@ -16,7 +16,7 @@ from hypersum.control.state.tables import TAPS_SET
 from hypersum.control.state.term import Term
 from hypersum.errors import Busy, Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.periods import DAY_S, start_s
-from hypersum.plan import records
+from hypersum.plan import records, stopped_taps
 from hypersum.plan.columns import Columns
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.manifest import DayInfo, Manifest
@@ -340,6 +340,7 @@ class Archiving:
             self._index.retractions.save()
             day = replace(day, doubtful=day.doubtful or self._doubts.covers_copy(day, manifest.created_s))
             day = _taken_back(day, call.version.joined(self._marks(day)), manifest, term.now_s())
+            day = self._with_senders(day, manifest)
         self._rounds.forget(name)
         self._index.evict(name)
         self._index.edits[name] += 1
@@ -347,6 +348,22 @@ class Archiving:
         self._rounds.wake.set()
         term.leases.end(owner)
         self._redundancy.hurry(name)
+
+    def _with_senders(self, day: Day, manifest: Manifest) -> Day:
+        """Give a day that has come back its unlisted taps, which the next day will miss if they stop."""
+        state = self._term.state
+        unlisted = sorted(manifest.taps.keys() - state.listed_taps - {*manifest.unsigned_taps})
+        day = replace(day, unlisted_senders=tuple(unlisted))
+        # So that an operator can retire them.
+        unknown = [
+            api.Tap(tap, False, 0) for tap in (*unlisted, *manifest.silent_taps) if tap not in state.taps
+        ]
+        if unknown:
+            self._term.handle(api.TakeTaps(tuple(unknown)))
+        following = self._index.day(stopped_taps.day_after(day.day))
+        if not following.taken_from:  # Otherwise it has brought its own gaps.
+            self._index.put(stopped_taps.after(following, day, self._rounds.runner.is_retired))
+        return stopped_taps.missing(day, manifest.silent_taps)
 
 
 def _mended(day: Day, copy: Snapshot, now_s: float) -> Day:

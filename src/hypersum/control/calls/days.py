@@ -169,6 +169,7 @@ class Days:
             writers=writers,
             table=found.table,
             life=day.deleted,
+            silent=found.silent,
         )
 
     async def list_receipts(self, call: api.ListReceipts) -> list[Listed]:

@@ -28,8 +28,8 @@ from hypersum.errors import Corrupt, DiskFull, InvariantError, NotFound, Unavail
 from hypersum.node.own_sums import OwnSums
 from hypersum.node.showing import Unreadable
 from hypersum.node.transport import first_answer
-from hypersum.periods import WHOLE_DAY, day_of, start_s
-from hypersum.plan import records, table
+from hypersum.periods import WHOLE_DAY
+from hypersum.plan import records, stopped_taps, table
 from hypersum.plan.bands import Band, Worker
 from hypersum.plan.compaction import Compaction
 from hypersum.plan.day import Day, Snapshot
@@ -175,6 +175,14 @@ class Runner:
                 day = self._index.day(name)
                 self._index.put(replace(day, own_taps=tuple(sorted({*day.own_taps, *taps}))))
 
+    async def _keep_old_silent_taps(self, name: str, *, afresh: bool) -> None:
+        """Before release 0.11.0, only a day's manifest named the stopped taps."""
+        own = self._index.day(name).publication
+        if own and own.manifest != self._contents.get(name, (None,))[0] and not self.is_matrix_lost(name):
+            with suppress(*[Unavailable, NotFound, Corrupt] * afresh), self._or_afresh(name, afresh=False):
+                taps = (await read_manifest(self._term.storage, own.manifest)).silent_taps
+                self._index.put(stopped_taps.missing(self._index.day(name), taps))
+
     @contextmanager
     def _or_afresh(self, day: str, *, afresh: bool) -> Iterator[None]:
         """If a snapshot can't be read, have the next try take the other way."""
@@ -228,6 +236,7 @@ class Runner:
             log.info("draft", extra={"fields": {"day": name, "cutoff": draft.cutoff}})
             return self.drafts.keep(name, draft)
         await self._keep_old_unsigned_taps(name, afresh=failure.afresh)
+        await self._keep_old_silent_taps(name, afresh=failure.afresh)
         ledger = await index.ledger(name)
         sent_since = {receipt.tap for receipt in ledger.receipts[contents.cutoff :]}
         day = index.day(name)
@@ -250,8 +259,8 @@ class Runner:
             version=day.last_version + 1 if publishes else 0,
             unsigned_taps=[tap for tap in unsigned if tap in expected],
             signed_off=sorted(taps.difference(unsigned)),
-            silent_taps=[tap for tap in self._senders_before(name) if tap not in contents.taps],
             declared={tap: n for tap, n in sorted(state.writers.items()) if n > 1 and tap in contents.taps},
+            silent_taps=self._silent_taps(name, contents),
             retracted=as_listed(index.retractions.of(name), day, ledger, contents.cutoff),
             now_s=self._term.now_s(),
         )
@@ -292,10 +301,14 @@ class Runner:
             raise state.lack_of_copies()
         if not state.clock.agreed:  # One slow clock would cut short the time of the snapshot before.
             pointer = replace(pointer, committed_s=inf)
+        if pointer.version:  # Afresh, since the day before may have been published meanwhile.
+            pointer = replace(pointer, silent=self._silent_taps(name, contents))
         index.point(name, pointer, round_.listed, running.compactions, self._term.now_s())
         if pointer.version:
             unlisted = tuple(sorted(contents.taps.keys() - state.listed_taps))
             index.put(replace(index.day(name), unlisted_senders=unlisted))
+            following = index.day(stopped_taps.day_after(name))
+            index.put(stopped_taps.after(following, index.day(name), self.is_retired))
         if pointer.version and not day.publication:
             slow = slowest(task for band in round_.bands for task in band.slowest.items())
             lacking = tuple(tap for tap in unsigned if tap in state.listed_taps)
@@ -326,10 +339,12 @@ class Runner:
             extra={"fields": fields | {"leaves": len(new.leaves), "seconds": round_.note("ended")}},
         )
 
-    def _senders_before(self, day: str) -> list[str]:
-        """Return the unlisted taps of the day before, but for those that an operator has retired."""
-        senders, known = self._index.day(day_of(start_s(day) // 3600 - 1)).unlisted_senders, self._state.taps
-        return [name for name in senders if not ((tap := known.get(name)) and tap.set_s and not tap.listed)]
+    def _silent_taps(self, name: str, contents: Contents) -> tuple[str, ...]:
+        before = self._index.day(stopped_taps.day_before(name))
+        return stopped_taps.silent_taps(self._index.day(name), before, contents.taps, self.is_retired)
+
+    def is_retired(self, name: str) -> bool:
+        return bool((tap := self._state.taps.get(name)) and tap.set_s and not tap.listed)
 
     async def _add(self, running: Running, new_id: Callable[[], str]) -> tuple[Round, Gathered, Contents]:
         """Add the day's new receipts to its newest snapshot."""

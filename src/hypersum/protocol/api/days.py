@@ -66,6 +66,7 @@ class Found(Part, frozen=True):
     writers: dict[str, int] = field(default_factory=dict)  # Of the taps that have several.
     table: Table | None = None
     life: int = 0  # As in `DayStatus`.
+    silent: tuple[str, ...] = ()  # As in `Snapshot`.
 
 
 class Goal(Struct, frozen=True):
