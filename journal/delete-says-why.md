@@ -24,6 +24,10 @@ They were weighed by reasoning, and only the last was built.
 - A verdict's number is at least the time of the deletion. So an archive hears each deletion once, a later `--choose` stands, and a later deletion overrides that. The old test, whether the word `deleted` was there, missed a second deletion. A choice that is made between a deletion and the archive's next run is overridden, which ends in a refusal.
 - What 0.10.0 had noted as replaced stays so, and so does a deletion that an operator had followed with `publish`. One that only sign-offs had followed, and that no run has passed on, leaves two lives and a refusal.
 
+## What the first try got wrong
+
+A tester broke it in eight ways, Y1101 to Y1108. The worst was one more guess: a day that seemed lost was deleted with no check ([Y1103](bugs/Y1103.md)). Three came from a life sharing its manifest with the one that it was taken from ([Y1104](bugs/Y1104.md), [Y1105](bugs/Y1105.md), [Y1108](bugs/Y1108.md)).
+
 ## Costs, and what is left
 
 - A script that corrects a day needs `--wrong`. Without it the day expires, and the files are refused with a message, so nothing is lost.

@@ -134,7 +134,7 @@ def test_a_new_site_misses_the_tap_too(two_taps, start_cluster, tmp_path, order)
         if order == "retired":
             run("tap", "retire", "west", "--store", new.client_file)
         if order != "day before last":
-            send_second(client, 1)
+            send_second(client, order == "the day itself")
     assert gaps_for_readers(new.client_file, SECOND) == ([] if order == "retired" else WEST_MISSING)
 
 

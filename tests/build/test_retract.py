@@ -253,6 +253,7 @@ def test_a_file_across_midnight_goes_from_the_days_that_are_named(folder):
     assert folder.holds(RIGHT.cells() + WRONG.cells()) and folder.holds(later.cells(), NEXT)
     folder.retract(f"{DAY}..{NEXT}", file="x.pcap")
     assert folder.holds(Counter(), NEXT)
+    run("tap", "retire", "east", "west", *store)  # Or the later day would miss them.
     for words in (
         ["top"],
         ["stats"],

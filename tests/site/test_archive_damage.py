@@ -107,7 +107,9 @@ def test_a_day_with_a_lost_tile_is_mended_and_keeps_its_late_file(site, tmp_path
     site.restart(lose_the_tiles)
     site.client.upload("tap3", "late", (late := Traffic(day, seed=3)).pcap())
     wait_for(lambda: any(one.is_lost for one in site.call(api.ListVersions())), "the loss is known")
-    with pytest.raises(HypersumError, match=f"lost part of its version 2.* version 1 .*delete {day}`"):
+    with pytest.raises(
+        HypersumError, match=f"lost part of its version 2.* version 1 .*delete {day} --unarchived`"
+    ):
         site.take_back(day, older)
     assert site.take_back(day, place).copied_bytes
     site.send(day, 1)
@@ -218,7 +220,7 @@ def test_a_failed_mending_advises_no_deletion_that_gains_nothing(start_cluster, 
         site.drop_captures(day)
     with pytest.raises(HypersumError, match="another archive") as failure:
         site.take_back(day, place)
-    assert f"delete {day}`" not in (text := str(failure.value))
+    assert f"delete {day} --unarchived`" not in (text := str(failure.value))
     assert ("bytes and services" in text) == (lost != "packets")
     assert (f"delete {day} --captures" in text) == (lost == "bytes")
 

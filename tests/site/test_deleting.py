@@ -1,6 +1,7 @@
 """`delete` in a cluster that has archives: for room, or because the day is wrong."""
 
 import re
+import shutil
 from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import patch
@@ -19,6 +20,7 @@ from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from tests.client.commands import cells_of, run
 from tests.site.archives import Site, is_sound, undecided_lives
+from tests.support.site.archive_damage import lose, tile_blobs
 
 DAY, NEXT = "2026-05-01", "2026-05-02"
 
@@ -201,6 +203,83 @@ def test_no_run_copies_to_an_address_that_names_a_life(site, home):
     site.send(DAY, 1)
     site.archive(DAY, home)
     assert "leave out #" in run("archive", DAY, "--to", life_of(home), "--store", site.store, code=1).err
+
+
+def test_a_day_that_seems_lost_needs_a_word_too(site, home):
+    """Its nodes may only be off."""
+    site.send(NEXT, 1)
+    site.archive(NEXT, home, expire_here=True)
+    site.send(DAY, 1)
+    site.drop_captures(DAY)
+    lose(site, DAY, tile_blobs(site, DAY))
+    assert "--unarchived" in delete(site, code=1).err and is_kept(site)
+
+
+def test_a_wrong_range_takes_its_expired_days_too(site, home):
+    for day in DAY, NEXT:
+        site.send(day, 1)
+    site.outcomes("all", home, expire_here=True)
+    delete(site)
+    assert "2 days" in delete(site, "--wrong", "--yes", days=f"{DAY}..{NEXT}").out
+    assert [one.version for one in Archive(home).days()] == [0, 0] and not site.client.days()
+
+
+def test_a_day_that_the_homes_own_rule_has_removed_holds_up_no_deletion(site, home):
+    site.send(DAY, 1)
+    site.expire(DAY, home)
+    shutil.rmtree(home / "versions")
+    cells = site.send(NEXT, 1)
+    site.archive(NEXT, home, age_rule_days=1)
+    delete(site, days=NEXT)
+    assert cells_of(home, NEXT) == cells
+
+
+def test_a_day_that_is_taken_back_by_name_after_a_mistake_stays(site, home):
+    cells = site.send(DAY, 1)
+    site.archive(DAY, home, expire_here=True)
+    delete(site)
+    site.take_back(DAY, home)
+    cron(site, home)
+    delete(site, "--wrong")
+    site.take_back(DAY, life_of(home, -1))
+    for step in (), (), ("--unarchived",):
+        delete(site, *step) if step else None
+        assert not cron(site, home).err and cells_of(home, DAY) == cells
+
+
+def test_the_advice_for_a_life_that_was_passed_over_keeps_the_chosen_one(site, home):
+    right = site.send(DAY, 1)
+    site.archive(DAY, home, expire_here=True)
+    delete(site)
+    site.take_back(DAY, home)
+    site.send(DAY, 2)
+    cron(site, home)
+    choose(Archive(life_of(home)), DAY)
+    assert "`delete --wrong` the day and take it back" in cron(site, home).err
+    for step in lambda: delete(site, "--wrong"), lambda: site.take_back(DAY, home):
+        step()
+        assert not cron(site, home).err and cells_of(home, DAY) == right
+    delete(site, "--wrong")
+    assert Archive(home).is_withdrawn(DAY)
+
+
+def test_a_run_that_a_deletion_overtakes_sets_its_own_entry_aside(site, home):
+    site.send(DAY, 1)
+    site.archive(DAY, home, expire_here=True)
+    site.send(DAY, 2)
+    put_entry = Archive.put_entry
+
+    def delete_first(*arguments):
+        delete(site, "--wrong")
+        return put_entry(*arguments)
+
+    with patch.object(Archive, "put_entry", delete_first):
+        site.archive(DAY, home)
+    assert Archive(home).is_withdrawn(DAY)
+    for path in (home / "verdicts").glob("*_withdrawn"):  # Release 0.10.0 passes over these.
+        path.unlink()
+    with pytest.raises(Undecided):
+        cells_of(home, DAY)
 
 
 def day_of_versions(*digests, **fields):

@@ -202,7 +202,7 @@ def test_a_lost_day_that_is_refilled_hides_no_file(site, day, tmp_path, loss, re
         lose(site, day, tile_blobs(site, day))
     else:
         site.expire(day, tmp_path / "home")
-    site.call(api.Delete(day, give_up=loss == "the home"))
+    site.call(api.Delete(day, give_up=loss == "the home", unarchived=True))
     site.send(day, *refilled)
     assert not site.archive(day, place).set_aside
     assert is_refused(place, day) if refilled == (1,) else cells_of(place, day) == whole
@@ -294,7 +294,7 @@ def test_earlier_releases_meet_a_fence_on_just_the_days_that_have_verdicts(site,
 
 @pytest.mark.parametrize("way", ["at once", "by way of another life", "into a new site"])
 def test_a_deleted_day_that_comes_back_from_a_stale_archive_does_not_win(site, new, day, tmp_path, way):
-    correct(site, day, home := tmp_path / "home", stale := tmp_path / "stale")
+    _, right = correct(site, day, home := tmp_path / "home", stale := tmp_path / "stale")
     site.archive(day, home)
     if way == "into a new site":
         (site := new).take_back(day, home)
@@ -308,7 +308,10 @@ def test_a_deleted_day_that_comes_back_from_a_stale_archive_does_not_win(site, n
         site.archive(day, stale)
     site.call(api.Delete(day, unarchived=True))
     site.take_back(day, first_life(stale, day) if way == "at once" else stale)
-    assert site.archive(day, home).undecided and is_refused(home, day)
+    if way == "into a new site":
+        assert "set aside as wrong" in site.outcomes(day, home)[day].error and cells_of(home, day) == right
+    else:
+        assert site.archive(day, home).undecided and is_refused(home, day)
 
 
 @pytest.mark.parametrize("gone", ["deleted for room", "expired and given up"])

@@ -3,43 +3,81 @@
 from collections.abc import Collection
 from contextlib import suppress
 
-from hypersum.archive.entries import Entry, Word, entry_of
+from hypersum.archive.entries import Entry, Word, entry_of, trunk_of
 from hypersum.archive.reading import Archive
 from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.protocol import api
 
 
-def wrong_entries(archive: Archive, day: api.HeldDay, entries: Collection[Entry]) -> dict[Entry, int]:
+def _manifest_of(archive: Archive, entry: Entry) -> bytes:
+    with suppress(Corrupt, NotFound):  # It goes on standing, and its readers are refused.
+        return archive.version(entry).snapshot.manifest.digest
+    return b""
+
+
+def _unheard(archive: Archive, day: api.HeldDay, entries: Collection[Entry]) -> dict[Entry, int]:
     """Return each life's last entry if its version was deleted as wrong, and the archive has yet to hear so.
 
     Each comes with the time of that word. An archive hears a word once, so a later `choose` stands.
     """
-
-    def manifest_of(entry: Entry) -> bytes:
-        with suppress(Corrupt, NotFound):  # It goes on standing, and its readers are refused.
-            return archive.version(entry).snapshot.manifest.digest
-        return b""
-
-    if not (said := {one.digest: one.said_ms for one in day.wrong}):
+    if not (said := {one.digest: one.said_ms for one in day.wrong if not one.is_undone}):
         return {}
+    undone = {one.digest for one in day.wrong if one.is_undone}
     named = {one: said[digest] for one in entries if (digest := bytes.fromhex(one.digest)) in said}
     for one, said_ms in named.items():  # A day that was taken back is archived with its origin's manifest.
-        if digest := manifest_of(one):
+        if digest := _manifest_of(archive, one):
             said[digest] = max(said_ms, said.get(digest, 0))
     found = {}
     for entry in {entry.life: entry for entry in entries}.values():
         times = [said_ms for one, said_ms in named.items() if one.has_matrix_of(entry)]  # It may be thinned.
-        times += [said[digest]] if (digest := manifest_of(entry)) in said else []
-        if times and not any(one.number >= max(times) for one in archive.verdicts_on(entry)):
+        times += [said[digest]] if (digest := _manifest_of(archive, entry)) in said else []
+        if (
+            times
+            and digest not in undone
+            and not any(one.number >= max(times) for one in archive.verdicts_on(entry))
+        ):
             found[entry] = max(times)
     return found
 
 
+def _is_spared(archive: Archive, entry: Entry, unheard: Collection[Entry]) -> bool:
+    """Whether the operator had chosen it in place of the deleted life, which had only come back from it."""
+    passed = (one for one in unheard if archive.words_on(one)[-1:] == [Word.PASSED])
+    is_chosen = archive.words_on(entry)[-1:] == [Word.CHOSEN]
+    return is_chosen and any(_manifest_of(archive, one) != _manifest_of(archive, entry) for one in passed)
+
+
+def is_wrong(archive: Archive, day: api.HeldDay, entry: Entry) -> bool:
+    """Whether the archive's next run will set an entry aside."""
+    unheard = _unheard(archive, day, archive.all_entries()[day.day])
+    return entry in unheard and not _is_spared(archive, entry, unheard)
+
+
 def set_aside_wrong(archive: Archive, day: api.HeldDay, entries: Collection[Entry]) -> list[str]:
     """Tell an archive which of a day's lives the operator has deleted as wrong, and return those."""
-    for entry, said_ms in (found := wrong_entries(archive, day, entries)).items():
-        archive.put_verdict(entry, Word.DELETED if entry_of(day) else Word.WITHDRAWN, said_ms)
+    found = _unheard(archive, day, entries)
+    spared = [one for one in found if _is_spared(archive, one, found)]
+    for entry in spared:
+        archive.put_verdict(entry, Word.CHOSEN, found.pop(entry))
+    # Only a life that is passed over doesn't hide the one that it came from.
+    word = Word.PASSED if spared else Word.DELETED if entry_of(day) else Word.WITHDRAWN
+    for entry, said_ms in found.items():
+        archive.put_verdict(entry, word, said_ms)
     return [entry.life for entry in found]
+
+
+def require_right_origin(archive: Archive, day: api.HeldDay, entries: Collection[Entry]) -> None:
+    """Keep a life out that has come back, by way of another archive, from what this one knows to be wrong."""
+    assert day.version
+    origin, life = Entry.parse(day.version.taken_from), day.version.life
+    if not origin or origin not in entries or any(trunk_of(one.life) == life for one in entries):
+        return
+    is_named = any(one.is_undone and one.digest == _manifest_of(archive, origin) for one in day.wrong)
+    if archive.words_on(origin)[-1:] in ([Word.DELETED], [Word.WITHDRAWN]) and not is_named:
+        raise HypersumError(
+            "it was taken back from a version that this archive has set aside as wrong: `delete --wrong` it. "
+            f"If it is right after all, first `--choose` {archive.life_text(origin)}"
+        )
 
 
 def choose(archive: Archive, day: str) -> Entry:

@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hypersum.archive import aging
-from hypersum.archive.choosing import set_aside_wrong
+from hypersum.archive.choosing import require_right_origin, set_aside_wrong
 from hypersum.archive.columns import fitting_columns
 from hypersum.archive.deleting import confirmed, require_unmarked
 from hypersum.archive.entries import Entry, cluster_of, entry_of
@@ -113,9 +113,16 @@ def copy_days(
             return
         if day.version:
             outcome.version = day.version.snapshot.version
-            outcome.stays = expiry.obstacle(day.version.snapshot) if day.may_expire else day.stays
+            outcome.stays = day.stays
+            if day.may_expire:
+                outcome.stays = expiry.obstacle(day.version.snapshot, for_room=bool(for_room))
             goes = day.may_expire and not outcome.stays
             entry = _copy(cluster, archive, day, own, outcome, pool, check=checks or goes)
+            if outcome.copied_bytes:  # A deletion that has come meanwhile couldn't see this entry.
+                [latest] = cluster.call(api.ListVersions(only=day.day), busy_s=120)
+                if late := set_aside_wrong(archive, latest, sorted({*own, entry})):
+                    outcome.set_aside += late
+                    return
             if archive.is_set_aside(entry):
                 outcome.outdated = (
                     f"the cluster has a version of {day.day} that {archive.address} has set aside: "
@@ -284,6 +291,7 @@ def _copy(
     assert day.version
     require_unmarked(archive, day.day, day.version.life)
     day = with_latest_origin(cluster, archive, day, entries)
+    require_right_origin(archive, day, entries)
     day = replace(day, version=with_archived_caveats(archive, day, entries))
     assert day.version
     with suppress(Corrupt, NotFound):

@@ -125,7 +125,7 @@ class Expiry:
             return False
         return True
 
-    def obstacle(self, snapshot: Snapshot) -> str:
+    def obstacle(self, snapshot: Snapshot, *, for_room: bool) -> str:
         """Return why a day stays, though the cluster would let it go."""
         if not self._is_admin:
             return "only an admin's token removes it"
@@ -133,7 +133,7 @@ class Expiry:
             return f"days expire only into {self._chosen.place}. To change that, {_CHOOSE}"
         if not self._home:
             return f"no archive has been chosen for days to expire into. If this is the one, {_CHOOSE}"
-        if self.lost:
+        if self.lost and not for_room:  # Only a run is told of a rule that removes old days, and it warns.
             return f"this archive has lost {self.lost[0]}, which had expired into it"
         if self._is_stray(snapshot):
             return "it has mostly stray times, and once expired would refuse the next file that has one"

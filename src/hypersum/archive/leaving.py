@@ -7,9 +7,10 @@ from hypersum.archive.copying import copy_days
 from hypersum.archive.expiring import require_present
 from hypersum.archive.objects import require_place
 from hypersum.archive.reading import Archive
+from hypersum.archive.runs import parse_range
 from hypersum.client.cluster import Cluster
 from hypersum.client.status import held_days
-from hypersum.errors import HypersumError
+from hypersum.errors import HypersumError, NotFound
 from hypersum.protocol import api
 
 
@@ -38,6 +39,15 @@ def expire_for_room(cluster: Cluster, home: api.Home, days: Collection[str]) -> 
         count = f"{len(staying):,} of {len(days):,} days stay. " * (len(days) > 1)
         reason = first.error or first.stays or "it has changed meanwhile"
         raise HypersumError(f"{count}{first.day} stays, since {reason}. {api.OTHER_DELETIONS}")
+
+
+def days_to_withdraw(cluster: Cluster, text: str) -> list[str]:
+    """Return the days of a range that have captures, or have expired."""
+    first, last = parse_range(text)
+    held = (day for day in held_days(cluster) if first <= day.day <= last)
+    if not (days := [day.day for day in held if day.has_captures or day.off_site]):
+        raise NotFound(f"no day from {first} to {last} has captures or has expired: see `hypersum days`")
+    return days
 
 
 def withdraw_wrong(cluster: Cluster, home: api.Home, days: Collection[str]) -> None:

@@ -227,6 +227,8 @@ class Archive(Source):
 
         A word that a cluster passes on is numbered by its time, which shows later runs that it is here.
         """
+        if word == Word.WITHDRAWN:  # Release 0.10.0 doesn't know that word, and would give the day.
+            self.put_verdict(entry, Word.DELETED, said_ms)
         known = self._verdicts[entry.day]
         verdict = Verdict(max([1, said_ms, *(one.number + 1 for one in known)]), word, entry)
         fence, content = fences.fence_for(verdict)
@@ -252,8 +254,9 @@ class Archive(Source):
 
     def is_withdrawn(self, day: str) -> bool:
         """Whether no life of a day stands, and the operator's last word was a withdrawal."""
+        entries = self.entries_of(day)  # That lists the verdicts too.
         last = max(self._verdicts[day], default=None)
-        return bool(last and last.word == Word.WITHDRAWN) and not self.standing(self.entries_of(day))
+        return bool(last and last.word == Word.WITHDRAWN) and not self.standing(entries)
 
     def sync(self, day: str) -> None:
         self.objects.sync([f"{BLOBS}/{day}", BLOBS, MENDED, ENTRIES, IDS, VERDICTS])

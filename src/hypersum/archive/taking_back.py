@@ -13,7 +13,7 @@ from itertools import chain, count
 
 from msgspec.structs import replace
 
-from hypersum.archive.choosing import wrong_entries
+from hypersum.archive.choosing import is_wrong
 from hypersum.archive.columns import fitting_columns
 from hypersum.archive.entries import Entry
 from hypersum.archive.expiring import alike_by_name, entry_of_expired
@@ -86,7 +86,7 @@ def _take_back(
         return
     if day.has_captures:
         raise HypersumError(api.NOT_EMPTY)
-    if entry.life != archive.life and entry in wrong_entries(archive, day, archive.all_entries()[day.day]):
+    if entry.life != archive.life and is_wrong(archive, day, entry):
         raise HypersumError(
             "this version was deleted as wrong: take the day from an archive that has its replacement. "
             f"To have it all the same, name {archive.life_text(entry)}"
@@ -112,7 +112,7 @@ def _take_back(
         snapshot = writer.snapshot(replace(version.snapshot, version=number), signers)
         version = replace(version, snapshot=snapshot, taken_from=entry.name)
         call = api.TakeBack(day.day, version, day.last_version, day.off_site)
-        cluster.call(replace(call, source=source), busy_s=120)
+        cluster.call(replace(call, source=source, is_named=entry.life == archive.life), busy_s=120)
     outcome.version, outcome.copied_bytes = number, sum(writer.sizes)
 
 
@@ -181,7 +181,8 @@ def _replacing_text(archive: Archive, pool: Executor, day: api.HeldDay) -> str:
             archive.read_back(entry, pool.map)
             return (
                 f". To have this archive's version {entry.version} instead, first run `hypersum delete "
-                f"{day.day}`. That deletes any later files too, so first see that the taps still have them"
+                f"{day.day} --unarchived`. That deletes any later files too, so first see that the taps "
+                "still have them"
             )
     return ""
 

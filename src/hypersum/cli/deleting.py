@@ -43,14 +43,20 @@ def delete(
     from hypersum.protocol import api
 
     cluster = connect(store)
-    days = cluster.days_in(day, 120)
+    home = cluster.call(api.GetHome(), busy_s=120)
+    if wrong and home and ".." in day:  # Days that have expired can be wrong too.
+        from hypersum.archive.leaving import days_to_withdraw
+
+        days = days_to_withdraw(cluster, day)
+    else:
+        days = cluster.days_in(day, 120)
     call = api.Delete(days[0], captures, give_up=give_up, wrong=wrong, unarchived=unarchived)
 
     def ask(some: list[str], *, dry_run: bool, busy_s: float = 120) -> dict[str, api.Deletion]:
         calls = [replace(call, day=one, dry_run=dry_run) for one in some]
         return dict(zip(some, each(lambda one: cluster.call(one, busy_s=busy_s), calls, 16), strict=True))
 
-    home, parts = cluster.call(api.GetHome(), busy_s=120), {}
+    parts = {}
     # So that one unpublished day stops all of them, and before any matrix is read, which may take long.
     if dry_run or captures or home or len(days) > 1:
         parts = ask(days, dry_run=True)

@@ -15,7 +15,7 @@ from hypersum.plan.suspicion import Findings, Suspicion
 SEPARATE = "If they are separate observations, give --separate"
 REPLACE = (
     "To count it in the other's place, first run `hypersum retract DAYS --file RECEIPT`, or if captures "
-    "have expired, `hypersum delete` their days and fill those again"
+    "have expired, `hypersum delete --wrong` their days and fill those again"
 )
 Around = Mapping[str, tuple[Day, Ledger]]  # The days that a decision looks at, by name.
 

@@ -127,13 +127,12 @@ class Versions:
             own = replace(own, wrong=wrong[-KEPT_WRONG:])
         self._put(day, own)
 
-    def take_back(self, day: Day, source: bytes, entry: str) -> None:
-        """Note that the day has come back from an entry with this manifest, which is then not wrong."""
-        own, origin = self._of(day), Entry.parse(entry)
-        wrong = tuple(
-            one for one in own.wrong if one.digest not in (source, origin and bytes.fromhex(origin.digest))
-        )
-        self._put(day, _Versions(_joined(own.given, [source]), own.since, wrong))
+    def take_back(self, day: Day, source: bytes, *, is_named: bool) -> None:
+        """Note that the day has come back as a copy of this manifest, which is then not wrong."""
+        own = self._of(day)
+        wrong = [one for one in own.wrong if one.digest != source]
+        wrong += [api.Wrong(source, 0, is_undone=True)] * bool(is_named or own.wrong)
+        self._put(day, _Versions(_joined(own.given, [source]), own.since, tuple(wrong[-KEPT_WRONG:])))
 
 
 class _Run(Struct, frozen=True, omit_defaults=True):

@@ -134,7 +134,7 @@ class Archiving:
         if call.captures_only and (call.wrong or call.unarchived):
             raise HypersumError("--wrong and --unarchived delete a whole day: leave out --captures")
         has_word = call.captures_only or call.give_up or call.wrong or call.unarchived
-        if expires := not has_word and self._must_expire(before):
+        if expires := bool(not has_word and before.receipts and (self._home or self._versions.has_archives)):
             if not self._home:
                 raise HypersumError(
                     f"{call.day} stays, since no home archive can show that it has the day: run `hypersum "
@@ -149,17 +149,6 @@ class Archiving:
         if not (call.dry_run or call.captures_only):
             self._versions.note_deleted(before, is_wrong=call.wrong)
         return replace(deletion, expiring_days=int(expires))
-
-    def _must_expire(self, day: Day) -> bool:
-        """A day that has lost packets for good can't be copied, and is deleted to make way for a copy."""
-        if not (day.receipts and (self._home or self._versions.has_archives)):
-            return False
-        found = self._redundancy
-        if not found.usage(day).needs_archive or found.has_lost_only_bytes(day):
-            return True
-        if found.loss(day.day) is None:  # It may just have been mended.
-            raise Busy(f"the copies of {day.day} are being counted first")
-        return False
 
     async def take_taps(self, call: api.TakeTaps) -> list[api.Tap]:
         term = self._term
@@ -196,7 +185,9 @@ class Archiving:
             """A version repeats the marks."""
             return 2 * sum(map(len, (one.marks.signed_off, one.marks.signed_s, one.marks.silences)))
 
-        later = sorted(name for name in self._index.days if name > (call.after or ""))
+        later = (
+            [call.only] if call.only else sorted(one for one in self._index.days if one > (call.after or ""))
+        )
         return (yield from page(later, held, names))
 
     def _marks(self, day: Day) -> api.Marks:
@@ -335,7 +326,7 @@ class Archiving:
             day = _mended(day, snapshot, term.now_s())
         else:
             require_known(name, self._index.retractions.standing(name), manifest.retracted)
-            self._versions.take_back(day, call.source, call.version.taken_from)
+            self._versions.take_back(day, call.source, is_named=call.is_named)
             self._index.retractions.take(name, manifest.retracted)
             self._index.retractions.save()
             day = replace(day, doubtful=day.doubtful or self._doubts.covers_copy(day, manifest.created_s))

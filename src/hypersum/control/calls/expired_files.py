@@ -47,7 +47,7 @@ class ExpiredFiles:
             raise Refused(
                 f"{name} has lost a part of its matrix, which this file can't mend since it has expired. "
                 f"Keep the file. Bring the nodes back, run `hypersum archive {name} --from ARCHIVE`, "
-                "or delete the day and send all its files again"
+                "or `delete --unarchived` the day and send all its files again"
             )
 
     async def _require_sound(self, parent: Parent) -> None:

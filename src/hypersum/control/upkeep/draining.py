@@ -116,7 +116,7 @@ class Draining:
         if day.published < day.receipts:
             return f"heal the day or see what `hypersum salvage {name}` can save"
         if (usage := self._redundancy.usage(day)).needs_archive and not usage.only_bytes:
-            return f"heal the day, mend it from an archive or run `hypersum delete {name}`"
+            return f"heal the day, mend it from an archive or run `hypersum delete {name} --unarchived`"
         return f"heal the day or run `hypersum delete {name} --captures`, which keeps the packets' matrix"
 
     def _obstacle(self, node: str, groups: Iterable[str]) -> str:

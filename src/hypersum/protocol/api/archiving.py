@@ -114,6 +114,7 @@ class Wrong(Struct, frozen=True, array_like=True):
 
     digest: bytes  # Of its manifest, or of an entry that has it.
     said_ms: int  # When that was. It is 0 if release 0.10.0 took a later publication for that word.
+    is_undone: bool = False  # The operator has since taken that manifest back, so no word on it holds.
 
 
 class HeldDay(Struct, frozen=True, omit_defaults=True):
@@ -169,6 +170,7 @@ class ListVersions(Call[list[HeldDay]], frozen=True):
     role = "read"
     after: Day | None = None
     for_room: bool = False  # Tell which may expire now, whatever `keep_days` and `keep_captures_s` say.
+    only: Day | None = None  # Return just this day.
 
 
 class GetHome(Call[Home | None], frozen=True):
@@ -243,6 +245,7 @@ class TakeBack(MatrixChange[None], frozen=True):
     off_site: str
     mends: bytes = b""  # Or the day isn't empty, and this is the manifest's digest of its damaged equal.
     source: Annotated[bytes, Meta(max_length=32)] = b""  # The digest of the manifest that it is a copy of.
+    is_named: bool = False  # The operator has named its life.
 
 
 TAPS_A_CALL = 1000  # Each is a key in one commit.
