@@ -11,6 +11,7 @@ import pytest
 from hypersum.periods import DAY_S
 from hypersum.protocol import api
 from hypersum.tap.disk.facts import IDLE_S
+from hypersum.tap.disk.listing import POSTS
 from hypersum.tap.rotations import Span, may_be_latest
 from tests.client.commands import write
 from tests.client.spools import pretend_nfs
@@ -101,7 +102,9 @@ def bring_to(spool, folder, first_s, last_s):
 
 
 def left_in_folders(spool):
-    return {str(path.relative_to(spool.folder)) for path in spool.folder.glob("[!.]*/*")}
+    return {
+        str(path.relative_to(spool.folder)) for path in spool.folder.glob("*/*") if POSTS not in path.parts
+    }
 
 
 @pytest.mark.parametrize("threads", [1, 3])

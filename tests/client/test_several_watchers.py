@@ -13,7 +13,7 @@ from hypersum.client import health
 from hypersum.control.calls.signers import with_signer
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
-from hypersum.tap import spool, state
+from hypersum.tap import posts, spool, state
 from hypersum.tap.book import DISKS
 from hypersum.tap.disk.facts import IDLE_S
 from hypersum.tap.disk.mounts import Disk
@@ -112,6 +112,37 @@ def test_another_watchers_missing_disk_holds_the_day(one, monkeypatch, is_runnin
     for mounted[0] in False, True:
         one.other.scan() if is_running else one.other.close()
         assert signs_off(one) == mounted[0]
+
+
+@pytest.mark.parametrize("has_sibling", [False, True])
+def test_a_container_with_a_new_spool_succeeds_only_one_stopped_watcher(
+    one, tmp_path, monkeypatch, has_sibling
+):
+    def make_again(name):
+        one.folder.rename(tmp_path / f"before-{name}")
+        one.folder.mkdir()
+        monkeypatch.setattr(state, "host_digest", lambda: name)
+        return Watcher(Sender(one, on_note=one.notes.append), [one.folder], clock=lambda: one.now_s)
+
+    one.other.close()
+    shutil.rmtree(one.second)
+    state.withdraw(one.other.cluster, one.other.presence.watcher)
+    if has_sibling:
+        with closing(make_again("sibling")) as sibling:
+            sibling.scan()
+    one.watcher.close()
+    with closing(make_again("new")) as one.watcher:
+        assert signs_off(one) != has_sibling
+
+
+@pytest.mark.parametrize("lasts", ["state", "kernel", "neither"])
+def test_a_read_only_folder_is_known_again_by_its_state_folder_or_its_kernel(tmp_path, monkeypatch, lasts):
+    def signer(name):
+        boot = write(tmp_path / "boot", b"one" if lasts == "kernel" else name.encode())
+        monkeypatch.setattr(posts, "_BOOT_ID", boot)
+        return api.Signer(name, name, (posts.name_of(tmp_path, "one" if lasts == "state" else name),))
+
+    assert len(with_signer((signer("old"),), signer("new"))) == 1 + (lasts == "neither")
 
 
 class Host:

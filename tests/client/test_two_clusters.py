@@ -288,3 +288,18 @@ def test_a_watcher_of_another_folder_at_the_same_path_ends_no_claim(sites, tmp_p
     (tmp_path / "aside").rename(sites.folder)
     assert sum(cluster != state.cluster_of(sites.config) for cluster, *_ in state.claims()) == 2
     assert len(sites.rotate(3)) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W1112: the two share no place to write to")
+@pytest.mark.usefixtures("unposted")
+def test_files_stay_for_a_watcher_with_a_read_only_mount_and_another_state_folder(sites, apart):
+    apart()
+    assert len(sites.rotate(3)) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W1106: its claim is only in the folder above")
+def test_a_claim_with_a_named_tap_is_seen_from_a_container_that_has_only_an_inner_folder(sites, apart):
+    shutil.rmtree(sites.folder / POSTS)
+    apart(sites.folder.parent, tap="east")
+    shutil.rmtree(sites.folder.parent / POSTS)
+    assert len(sites.rotate(3)) == 3

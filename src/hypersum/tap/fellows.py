@@ -65,6 +65,8 @@ class Fellows:
         for cluster, watcher, claim in state.claims():
             if cluster != own.cluster or watcher == own.watcher or watcher.startswith("watch-"):
                 continue
+            if claim.is_succeeded:
+                continue
             if claim == state.Claim():
                 raise OSError(0, "it is damaged", str(state.claim_path(cluster, watcher)))
             # Cloned disks have the same places, but release 0.10.0 noted no names.

@@ -26,10 +26,12 @@ from hypersum.errors import HypersumError
 from hypersum.store import durable
 from hypersum.tap.disk.facts import digest_of
 from hypersum.tap.disk.listing import POSTS
+from hypersum.tap.disk.mounts import identity_of
 from hypersum.tap.file import File
 
 TOUCH_S = 10  # A running watcher renews its claim's time so often.
 STOPPED_S = 60
+_BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _DIGEST_BYTES, _SPARE_BYTES = 8, 4096
 
 
@@ -82,11 +84,19 @@ def take_down(claim: Path) -> None:
             raise HypersumError(f"{path} is another user's: remove it as that user, or as root") from None
 
 
-def name_of(folder: Path, host: str) -> str:
-    """Return the name by which a cluster knows a watched folder. A copy of the folder has another."""
+def name_of(folder: Path, home: str) -> str:
+    """Return the name by which a cluster knows a watched folder. A copy of the folder has another.
+
+    One that could be given none has two, joined by a slash. Its numbers may be a cloned disk's too, so they
+    hold only for one state folder, which is `home`, or for one run of the kernel, which containers share.
+    """
     with suppress(OSError):
         return digest_of(((folder / POSTS / "name").read_bytes(), folder.stat().st_ino))
-    return digest_of((host, folder))
+    scopes, place = [home], str(folder)
+    with suppress(OSError):
+        place = identity_of(folder)
+        scopes.append(_BOOT_ID.read_text())
+    return "/".join(digest_of((scope, place)) for scope in scopes)
 
 
 class Poster:

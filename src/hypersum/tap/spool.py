@@ -58,7 +58,7 @@ class Spool(Driver):
         self._proofs = list[tuple[int, int]](), cache(self._proofs_in)  # While the books stay as they are.
         self.poster = posts.Poster(post, sender.on_note)
         self._post()
-        self.presence.extend((), (), (posts.name_of(real, claim.host) for real in self._reals))
+        self.presence.extend((), (), (posts.name_of(real, state.own_name()) for real in self._reals))
         self._old_notes = old_notes.OldNotes(
             sender.cluster.config, sender.tap, self._reals, self.presence.watcher
         )

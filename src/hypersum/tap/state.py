@@ -32,6 +32,7 @@ from hypersum.tap.disk.listing import is_folder
 from hypersum.tap.disk.mounts import identity_of
 
 JUST_S = 10.0  # Twice the longest pause between scans.
+KEPT_SUCCEEDED = 16
 _MACHINE_ID = Path("/etc/machine-id")
 _FLOCK = struct.Struct("hhqqi4x")  # `struct flock`.
 
@@ -110,8 +111,12 @@ def is_running(watcher: str) -> bool:
 
 def has_just_listed(watcher: str) -> bool:
     """Return whether a watcher runs, and has just told its ledgers of all that it can see."""
+    return abs(time.time() - _listed_s(watcher)) < JUST_S and is_running(watcher)
+
+
+def _listed_s(watcher: str) -> float:
     status = paths.stat_of(state_folder() / f"watcher-{watcher}.lock")
-    return bool(status and abs(time.time() - status.st_mtime) < JUST_S) and is_running(watcher)
+    return status.st_mtime if status else 0
 
 
 def is_known(watcher: str) -> bool:
@@ -141,6 +146,7 @@ class Claim(msgspec.Struct, frozen=True):
     tap: str | None = None  # Its `--tap`, or "".
     host: str = ""
     names: frozenset[str] = frozenset()  # By which a cluster knows the folders that it was given.
+    is_succeeded: bool = False  # Its container was made again with new folders, so no day waits for it.
 
     @property
     def paths(self) -> list[Path]:
@@ -241,11 +247,33 @@ class Presence:
         self._lock: int | None = None
         earlier = Claim(own)
         with suppress(OSError):
+            self._succeed_a_container()
+        with suppress(OSError):
             earlier = next(
                 (claim for _, name, claim in claims() if name == self.watcher and claim != Claim()), earlier
             )
         # The folders that it reached by links stay claimed, though no scan has found them yet.
         self.extend(filter(is_folder, earlier.paths), earlier.taps)
+
+    def _succeed_a_container(self) -> None:
+        """New folders at a stopped watcher's very paths, for the same tap, have taken the place of its own.
+
+        They take that of only one, which stopped last. It keeps its claim on files, and may start again.
+        """
+        own = self.claim
+        alike = {
+            watcher: claim
+            for cluster, watcher, claim in claims()
+            if cluster == self.cluster and claim.tap == own.tap and own.folders <= claim.folders
+        }
+        if self.watcher in alike or any(own.places <= claim.places for claim in alike.values()):
+            return
+        stopped = sorted((watcher for watcher in alike if not is_running(watcher)), key=_listed_s)
+        for watcher in [one for one in stopped if alike[one].is_succeeded][:-KEPT_SUCCEEDED]:
+            withdraw(self.cluster, watcher)
+        for watcher in [one for one in stopped if not alike[one].is_succeeded][-1:]:
+            with durable.writing(claim_path(self.cluster, watcher), 0o600) as file:
+                file.write(msgspec.json.encode(msgspec.structs.replace(alike[watcher], is_succeeded=True)))
 
     def extend(self, folders: Iterable[Path], taps: Iterable[str], names: Iterable[str] = ()) -> None:
         """Claim more. If that can't be written, or somebody removes it, the next call writes it again."""

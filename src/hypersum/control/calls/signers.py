@@ -26,7 +26,9 @@ def with_signer(signers: tuple[api.Signer, ...], new: api.Signer) -> tuple[api.S
 
 def _is_covered(one: api.Signer, other: api.Signer) -> bool:
     knows_more = one.has_lost and not (one.home and one.home == other.home)
-    return bool(one.folders) and {*one.folders} <= {*other.folders} and not knows_more
+    names = {name for folder in other.folders for name in folder.split("/")}  # A folder may have two.
+    has_all = all(names.intersection(folder.split("/")) for folder in one.folders)
+    return bool(one.folders) and has_all and not knows_more
 
 
 class Signers:
