@@ -127,6 +127,18 @@ def test_two_nodes_may_come_back_with_each_others_disks(tmp_path, order):
     run(scenario, tmp_path)
 
 
+def test_a_replaced_disk_waits_at_its_nodes_earlier_address(tmp_path):
+    async def scenario(site):
+        machine = await site_with("a replaced disk", site)
+        site.stop(machine)
+        vars(machine).update(RENAMED)
+        await site.start(machine)
+        await reboot(site, machine, id="3", address="n3:1")
+        assert await waiting(site) and not machine.host.node.follower.heartbeat
+
+    run(scenario, tmp_path)
+
+
 def test_a_new_node_waits_only_while_it_may_be_a_silent_one(tmp_path):
     async def scenario(site):
         *_, silent = await site.found("aaaa")

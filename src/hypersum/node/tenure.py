@@ -8,7 +8,7 @@ See journal/empty-disks.md.
 import ctypes
 import os
 import struct
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from pathlib import Path
 
 from xxhash import xxh3_64_hexdigest
@@ -73,17 +73,10 @@ def hidden_by(member: Member, title: Title, others: Iterable[Member]) -> list[Me
     return sorted(barred, key=since_s, reverse=True)
 
 
-def not_moved(hidden: list[Member], title: Title, known: Collection[Member]) -> list[Member]:
-    """Leave out those whose disks another node has now, as when two were swapped.
-
-    The catalog then lacks the second disk, so an empty folder may still be in the place of that one.
-    """
-
-    def has_moved(old: Member) -> bool:
-        others = (one for one in known if one.id != old.id and not one.drained and not is_elsewhere(one, old))
-        return any(incarnation_of(one.disk) == incarnation_of(old.disk) for one in others)
-
-    return [old for old in hidden if not (title.has_served and has_moved(old))]
+def holder_of(old: Member, known: Iterable[Member]) -> Member | None:
+    """Return another node that has this one's disk now, as when two were swapped."""
+    others = (one for one in known if one.id != old.id and not one.drained and not is_elsewhere(one, old))
+    return next((one for one in others if incarnation_of(one.disk) == incarnation_of(old.disk)), None)
 
 
 def may_hide(member: Member, title: Title, known: Iterable[Member]) -> list[Member]:

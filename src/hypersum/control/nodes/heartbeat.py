@@ -25,7 +25,7 @@ from hypersum.node.label import remedies
 from hypersum.node.relay import RELAY_TRIES, is_mostly_silent
 from hypersum.node.seat import may_have_been, sharing_text, unmounted_text
 from hypersum.node.team_heartbeats import ECHO_S
-from hypersum.node.tenure import hidden_by, may_hide, not_moved, since_s
+from hypersum.node.tenure import hidden_by, holder_of, may_hide, since_s
 from hypersum.node.transport import first_answer
 from hypersum.plan.bands import TEAM
 from hypersum.protocol.api import Member
@@ -356,15 +356,22 @@ class Heartbeats:
         state, began_s = self._state, monotonic() - call.age_s
         if not (state.is_trusted and state.founded):
             return None
-        if claimed:
-            hidden = hidden_by(call.member, call.title, claimed)
-            return next(iter(not_moved(hidden, call.title, state.members.values())), None)
-        for old in sorted(
-            may_hide(call.member, call.title, state.members.values()), key=since_s, reverse=True
-        ):
-            _, echoed_s = self._echoed.get(old.id, (0, -inf))
-            heard_s = max(echoed_s - ECHO_S, self._knocked_s.get(old.id, -inf))
-            if heard_s < began_s and not await self._answers(old.id):
+
+        async def has_run(node: str) -> bool:
+            """Since the asker began, and so beside it."""
+            _, echoed_s = self._echoed.get(node, (0, -inf))
+            heard_s = max(echoed_s - ECHO_S, self._knocked_s.get(node, -inf))
+            return heard_s >= began_s or await self._answers(node)
+
+        member, title = call.member, call.title
+        for old in hidden_by(member, title, claimed):
+            # After a swap the catalog lacks the second disk, so an empty folder may be in the place of that.
+            holder = holder_of(old, state.members.values()) if title.has_served else None
+            if not (holder and await has_run(holder.id)):
+                return old
+        unrelated = () if claimed else may_hide(member, title, state.members.values())
+        for old in sorted(unrelated, key=since_s, reverse=True):
+            if not await has_run(old.id):
                 return old
         return None
 
