@@ -17,7 +17,7 @@ A sender holds nine pieces' worth of frames, and drops the oldest first. So a fr
 | Read on only once every earlier stripe is kept | 1.2 to 1.4, in 26 s | The upload waits to save a core that is idle |
 | Send each stripe's parity before the next one's pieces | Not run with late nodes. On a slow link, 1.8 for 2.3 | Too little for a change of order |
 
-So the sender is right, and the count moved to virtual time, with the same limit. **A limit:** where the cores compress seven times as fast as the link sends, or more,
+This was wrong too, and [F2](bugs/F2.md) has the cause and its fix. The conclusion then was that the sender is right, so the count moved to virtual time, with the same limit. **A limit:** where the cores compress seven times as fast as the link sends, or more,
 the model compresses a file up to 2.3 times with no late node. The test doesn't cover that.
 
 ## How the others were sought
@@ -56,6 +56,22 @@ The other 315 ended at the same virtual time, with the same random state, in ano
 | --- | --- | --- |
 | The run with 100 nodes lacked one after its kills, before the stray signals were mended | Unknown. Its logs had gone. Three runs with four kills each passed afterwards | The benchmark also waits until a killed node has gone before it starts it again |
 | A disk that was mounted over a running control node got that node's record of etcd | The node checked its disk, and only then began to write | The product checks once the temporary file exists, as it does for a label. After that a new disk makes the renaming fail |
-| `test_stalled_heads_take_little_memory` saw 89 MiB, with 16 test workers on 16 cores | Not traced. In 48 more runs on busy cores it was 40 to 51, and nearly all of that spread came with the heads that are refused | None. The limit stays at 80, so it can fail again |
+| `test_stalled_heads_take_little_memory` saw 89 MiB, with 16 test workers on 16 cores | Not traced. In 48 more runs on busy cores it was 40 to 51, and nearly all of that spread came with the heads that are refused | None at the time. It did fail again, and is [K1055](bugs/K1055.md) |
 
 One whole run logged every signal from Python that found no process. There were four, each just after its process had ended, so no other test keeps an id for long.
+
+## Forcing races
+
+Three more commits were refused, each for one test. Of the six failures that a tester then traced, four were the product's, among them [F1](bugs/F1.md), [F2](bugs/F2.md) and [K1055](bugs/K1055.md). The rest are [F3](bugs/F3.md).
+Plain repeats had met none of them, so the next ones were sought by making each race go the unusual way. A module that every Python process loaded at its start did that, on a machine with a load of 80 to 350.
+
+| What was forced | On | Found |
+| --- | --- | --- |
+| Nodes of several processes, one request in seven held for up to 0.3 s, threads that start late, and early tables | 1,723 recent tests with nodes, threads or processes | Only [F11](bugs/F11.md) |
+| Late files published at once, and late tables | 469 tests with real nodes and versions | [F6](bugs/F6.md) |
+| A thread's work ends before it is waited for, on Python 3.14 | 3,758 quick tests | [F5](bugs/F5.md), which was the product's |
+| Nodes of several processes, and held requests | 94 slow tests | Nothing |
+| No garbage collector, or slow threads | The tests of a node's memory | Nothing. The closest to their limits took 73 MiB of 100, and 295 of 400 |
+| Another split of the files among the workers | About half of the newest tests | [F7](bugs/F7.md) |
+
+Two of these finds and one of a full run ([F9](bugs/F9.md)) were no races at all: a test depended on the tests before it. Workers split files anywhere, so that is chance too.

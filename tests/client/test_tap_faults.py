@@ -24,6 +24,7 @@ from tests.client.spools import entries_of
 from tests.support.client.live import Capture
 
 FAKETIME = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+SKEWED = Path(__file__).parents[1] / "faults/skewed"
 FIRST_S = start_s("2021-03-01")
 
 
@@ -40,7 +41,7 @@ class Site:
             "FAKETIME_NO_CACHE": "1",
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",
             "NO_FAKE_STAT": "1",
-            "PYTHONPATH": str(Path(__file__).parents[1] / "faults/skewed"),
+            "PYTHONPATH": os.pathsep.join(filter(None, [str(SKEWED), os.getenv("PYTHONPATH")])),
         }
         words = [
             *COMMAND,
