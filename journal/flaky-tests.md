@@ -73,5 +73,6 @@ Plain repeats had met none of them, so the next ones were sought by making each 
 | Nodes of several processes, and held requests | 94 slow tests | Nothing |
 | No garbage collector, or slow threads | The tests of a node's memory | Nothing. The closest to their limits took 73 MiB of 100, and 295 of 400 |
 | Another split of the files among the workers | About half of the newest tests | [F7](bugs/F7.md) |
+| Each file backwards, after that was mended | 4,919 tests without real nodes | Nothing |
 
 Two of these finds and one of a full run ([F9](bugs/F9.md)) were no races at all: a test depended on the tests before it. Workers split files anywhere, so that is chance too.
