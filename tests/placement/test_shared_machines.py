@@ -88,6 +88,7 @@ def test_a_file_waits_while_one_of_three_machines_is_off(tmp_path, give_up_node_
         await until_both_are(site, machines, 1)
         await asyncio.sleep(30)
         assert not (await site.ask(api.GetDay(day_after(-1)))).receipts
+        assert "Uploads wait until three machines are up" in (await site.health())["lost-node"]
         await site.publish(day_after(-2), api.Rebuild)
         await site.start(*machines[2])
         await sending

@@ -312,7 +312,8 @@ def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
             message = (
                 f"the folder of {named(status.empty_disks)} is empty or unmounted, so it waits and counts as "
                 "down: mount its disk, which no other --dir may share. If that is lost, mount a new one and "
-                "run `hypersum cluster new-disk FOLDER` on its machine"
+                "run `hypersum cluster new-disk FOLDER` on its machine. A copy of its folder waits too, as "
+                "does a new node that may be this one, and their logs give the command"
             )
             yield Reason(level, "empty-disk", message)
         if hung := [m.id for m in lost if m.id in status.reports and status.reports[m.id].hung]:
@@ -336,7 +337,9 @@ def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
             yield Reason(level, "lost-disk", message)
         if silent:
             message = f"no heartbeat from {_some(silent)}: start again, or `cluster drain` for good"
-            yield Reason(level, "lost-node", message)
+            left = {m.machine for m in Layout(status.roster.members).ring if m.id not in status.roster.down}
+            waits = ". Uploads wait until three machines are up" * (by_machine and len(left) < COPIES)
+            yield Reason(level, "lost-node", message + waits)
     if detoured := [node for node, report in _live_reports(status).items() if report.detoured]:
         message = f"{_some(detoured)} can call the coordinator only through another node: check its network"
         yield Reason(Severity.WARNING, "mute-node", message)
