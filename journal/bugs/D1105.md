@@ -1,6 +1,6 @@
 # D1105: `-n` didn't bound the table's `drill`
 
-Status: fixed.
+Status: fixed, but open under `--proto`, for which its test is an expected failure.
 
 - **Found by** a tester of the table's readers, before its release.
 - **How it showed:** With 21 million sources, `-n 100000` failed and advised giving `-n`.

@@ -1,5 +1,7 @@
 """Answers from a table that is thinned, still filling or larger than the ranking can hold."""
 
+from unittest.mock import Mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -14,8 +16,9 @@ from hypersum.analysis.reader import table
 from hypersum.analysis.reader.view import View
 from hypersum.analysis.shared.addresses import Addresses
 from hypersum.analysis.shared.selection import Selection
-from hypersum.errors import HypersumError
+from hypersum.errors import Denied, HypersumError
 from hypersum.matrix.table import column_of
+from tests.support.analysis.hunts import news
 from tests.support.analysis.tables import HEAVY, Fact, Tables, facts
 
 EVE, DAY = "2027-01-01", "2027-01-02"
@@ -67,6 +70,36 @@ def test_a_filling_days_rates_show_that_a_host_has_fallen_silent(each, count):
     assert (len(rows), sum(row["packets"] for row in rows), rows[-1]["packets"]) == (count, 7, 0)
 
 
+def test_a_taps_rates_have_no_zeros_for_hours_that_only_another_has_sent():
+    stray = fact(1410, "10.0.0.1", "10.0.0.3")._replace(tap="west")
+    store = Tables().add([fact(180, "10.0.0.1", "10.0.0.2", 7), stray])
+    store.published[DAY] = replace(store.published[DAY], version=0)
+    view = opened(store, so_far=True, tap=["east"])
+    assert [len(rates(view, each, Conditions())) for each in ("hour", "minute")] == [4, 181]
+
+
+def test_a_drill_that_may_not_read_captures_waits_for_the_table(monkeypatch):
+    store = Tables().add([fact(1, "10.0.0.1", "10.0.0.2", 7)])
+    whole = store.published[DAY]
+    store.published[DAY] = replace(whole, table=replace(whole.table, cutoff=0, root=None))
+    monkeypatch.setattr(
+        "hypersum.analysis.kept.drill._from_captures", Mock(side_effect=Denied("no captures"))
+    )
+    monkeypatch.setattr("hypersum.analysis.reader.view.wait_for", lambda *_, **__: whole)
+    with drill(opened(store), ["src"], Conditions()) as found:
+        assert [(row["src"], row["packets"]) for row in found.rows] == [("10.0.0.1", 7)]
+
+
+@pytest.mark.xfail(reason="D1102: a thinned day has no baseline by minute for a quiet subnet")
+def test_a_routine_burst_is_no_flood_beside_thinned_days():
+    days, store = [f"2027-01-0{number}" for number in range(1, 5)], Tables()
+    for day in days:
+        own = [fact(180, "80.0.0.1", f"10.1.1.{at}", 30, day=day) for at in range(200)]
+        is_old = day != days[-1]
+        store.add(own, without=["quiet minutes"] * is_old, has_minutes=lambda _, is_old=is_old: not is_old)
+    assert [one for one in news(store, days[-1]) if one.kind == "flood"] == []
+
+
 def test_new_links_without_opens_keep_their_bytes_in_a_roll_up():
     today = [fact(1, "10.0.0.1", "10.1.0.1", opens=1), fact(1, "10.0.0.2", "10.1.0.2", 50)]
     store = Tables().add([fact(1, "10.7.0.1", "10.7.0.2", day=EVE)]).add(today)
@@ -74,13 +107,19 @@ def test_new_links_without_opens_keep_their_bytes_in_a_roll_up():
     assert sum(int(np.sum(column_of(rows, "bytes"))) for rows in table.rows(view, ())) == 5100
 
 
+BY_PROTOCOL = pytest.mark.xfail(
+    raises=HypersumError, reason="D1105: it adds the protocols' rows up at the end"
+)
+
+
 @pytest.mark.parametrize("top", [1, 5, 12])
-def test_a_ranking_holds_little_more_than_the_rows_that_it_lists(top, monkeypatch):
+@pytest.mark.parametrize("protocols", [(), pytest.param((6,), marks=BY_PROTOCOL)], ids=["all", "tcp"])
+def test_a_ranking_holds_little_more_than_the_rows_that_it_lists(protocols, top, monkeypatch):
     own = [fact(1, f"10.0.{at // 200}.{at % 200}", "10.9.0.1", 1 + at % 7) for at in range(600)]
     view = opened(Tables().add(own))
 
     def listed(top):
-        found = breakdown.Breakdown(view, ["src"], Conditions(), "packets", top)
+        found = breakdown.Breakdown(view, ["src"], Conditions(protocols), "packets", top)
         return found.count, [row for some in found.batches() for row in as_rows(some)]
 
     count, whole = listed(None)

@@ -308,7 +308,8 @@ def test_an_undo_waits_while_what_stays_retracted_would_strand_its_append(tmp_pa
     simulate(scenario(), 0)
 
 
-def test_a_restore_does_not_take_an_equal_file_that_came_after_a_retraction_was_called_off():
+@pytest.mark.parametrize("then", ["restore", "rebuild and restore", "another retraction"])
+def test_nothing_takes_an_equal_file_that_came_after_a_retraction_was_called_off(then):
     async def scenario():
         cluster = await started()
         cluster.judge.on_ack = lambda *_: None  # It goes by names.
@@ -320,8 +321,14 @@ def test_a_restore_does_not_take_an_equal_file_that_came_after_a_retraction_was_
             index = cluster.host(await cluster.coordinator()).node.election.coordinator.index
             index.put(index.day(DAY).without_recount("the disks had no room"))
         assert (await cluster.send(MISNAMED)).duplicate
-        await cluster.lose_the_catalog({})
-        await restored(cluster)
+        if then == "another retraction":
+            ids = tuple(file.id for file in files_of(ledger) if file.name != WRONG.name)
+            with pytest.raises(HypersumError, match="would also lose"):
+                await cluster.ask(api.Retract(DAY, ids, equal_too=True))
+        else:
+            await cluster.publish(api.Rebuild if "rebuild" in then else api.Publish, DAY)
+            await cluster.lose_the_catalog({})
+            await restored(cluster)
         await asyncio.sleep(20)
         await is_sound(cluster, 305)
 
@@ -363,7 +370,10 @@ def test_a_restore_takes_no_equal_file_that_only_the_other_history_knew_of():
     simulate(scenario(), 0)
 
 
-def test_a_file_that_was_followed_past_midnight_is_left_out_once_both_days_have_retracted_it(tmp_path):
+@pytest.mark.parametrize(
+    "days", [2, pytest.param(1, marks=pytest.mark.xfail(reason="X1103: that day knows only its beginning"))]
+)
+def test_a_file_that_was_followed_past_midnight_is_left_out_once_its_days_have_retracted_it(tmp_path, days):
     file = file_of(40, start_s=86400 - 150, packets=300, cells=5)
 
     async def scenario():
@@ -376,7 +386,7 @@ def test_a_file_that_was_followed_past_midnight_is_left_out_once_both_days_have_
                 append = tap.chain.cut(closed=True)
                 tap.chain.advance(append, await cluster.append(file.tap, file.name, append, prefix))
         assert len(file.days) == 2
-        for day in file.days:
+        for day in sorted(file.days)[:days]:
             ledger = Ledger(one.record for one in await cluster.ask(api.ListReceipts(day)))
             await cluster.ask(api.Retract(day, tuple(one.id for one in files_of(ledger))))
         await asyncio.sleep(30)

@@ -31,7 +31,7 @@ class Retracted(Struct, frozen=True, omit_defaults=True, gc=False):
     life: int = 0  # The day's `deleted` at that time.
     turn: int = 0  # How many such words there have been. Each even one undoes the one before.
     is_counted: bool = False  # Only in a manifest: that snapshot has the file all the same.
-    equal_too: bool = False  # The operator has also given up other taps' equal files.
+    given_up: tuple[str, ...] = ()  # The other taps' equal files that the operator let go with it, by name.
 
     @property
     def receipt(self) -> str:

@@ -24,6 +24,10 @@ class Equal(Struct, frozen=True, gc=False):
     first_tap: str  # Which had sent it already.
     file: bytes  # Its `sure_file`.
 
+    @property
+    def origin(self) -> str:
+        return f"{self.tap}/{self.name}"
+
 
 class Equals:
     """All days' notes, by day and by their keys in the catalog."""
@@ -45,6 +49,9 @@ class Equals:
         """Return the files that would go with some of a day's receipts."""
         files = {(one.sender, one.segment.sure_file) for one in receipts}
         return [one for one in self._days.get(day, {}).values() if (one.first_tap, one.file) in files]
+
+    def has_any(self, day: str) -> bool:
+        return bool(self._days.get(day))
 
     def forget(self, day: str) -> list[str]:
         """Drop a day's notes, and return the prefixes that the catalog is to delete."""

@@ -1,7 +1,7 @@
 """Takes an operator's retraction into a catalog, for a folder and for a cluster alike."""
 
 import logging
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
@@ -30,25 +30,35 @@ def checked(
     if not files:
         return []
     # A retraction that was called off still stands, and goes with the next.
-    require_separable(day, ledger, going := [*files, *standing])
+    require_separable(day, ledger, [*files, *standing])
+    _require_given_up(index, name, ledger, [file for file in standing if file.id not in wanted])
     if not equal_too:
-        _require_no_equals(index, day, {at: ledger.receipts[at] for at in indexes_of(ledger, going)})
-    return [replace(file, equal_too=equal_too) for file in files]
+        _require_given_up(index, name, ledger, files)
+        _require_notes(day, {at: ledger.receipts[at] for at in indexes_of(ledger, files)})
+    return [replace(file, given_up=tuple(_resting_on(index, name, ledger, [file]))) for file in files]
 
 
-def _require_none_resting(index: DayIndex, day: str, going: Iterable[Receipt]) -> None:
-    if resting := index.equals.resting_on(day, going):
-        names = sorted({f"{one.tap}/{one.name}" for one in resting})
+def _resting_on(index: DayIndex, day: str, ledger: Ledger, files: Collection[Retracted]) -> list[str]:
+    going = (ledger.receipts[at] for at in indexes_of(ledger, files)) if index.equals.has_any(day) else ()
+    return sorted({one.origin for one in index.equals.resting_on(day, going)})
+
+
+def _require_given_up(index: DayIndex, day: str, ledger: Ledger, files: Collection[Retracted]) -> None:
+    """Raise if another tap's file would go with these, unless the operator's word on them has named it."""
+    given_up = {name for file in files for name in file.given_up}
+    if names := [name for name in _resting_on(index, day, ledger, files) if name not in given_up]:
+        remedy = "Then add --equal-too"
+        if any(file.stands for file in files):
+            remedy = "An earlier retraction of that was called off: --undo it, or repeat it with --equal-too"
         raise HypersumError(
             f"{day} would also lose {', '.join(names[:NAMED_FILES])}, which was acknowledged as equal to "
             "what would be retracted, so its own tap may have removed it. If it is to count, keep a copy to "
-            "send afterwards, as with `hypersum packets`. Then add --equal-too"
+            f"send afterwards, as with `hypersum packets`. {remedy}"
         )
 
 
-def _require_no_equals(index: DayIndex, day: Day, going: Mapping[int, Receipt]) -> None:
-    """Raise unless it is known that no other tap was acknowledged for one of these receipts, by index."""
-    _require_none_resting(index, day.day, going.values())
+def _require_notes(day: Day, going: Mapping[int, Receipt]) -> None:
+    """Raise unless any file that was equal to one of these receipts, by index, would have left a note."""
     for at, receipt in sorted(going.items()):
         is_taken_back = day.taken_from and at < day.taken_cutoff
         first = receipt.compacts_from - 1 if receipt.compacts_from else at
@@ -80,19 +90,22 @@ async def owe_after_restore(index: DayIndex, now_s: float) -> None:
     for name in sorted(index.retractions.days):
         if not ((files := index.retractions.standing(name)) and index.day(name).receipts):
             continue
-        # Equal files may have come since, which no word of the operator's has given up.
-        was_called_off = bool(index.day(name).called_off) and not index.day(name).retracting
         try:
-            if indexes_of(ledger := await index.ledger(name), files):
-                require_separable(index.day(name), ledger, files)
-                unasked = indexes_of(ledger, (file for file in files if was_called_off or not file.equal_too))
-                _require_none_resting(index, name, [ledger.receipts[at] for at in unasked])
-                index.put(owing(index.day(name), now_s))
+            ledger = await index.ledger(name)
         except (Unavailable, NotFound, Corrupt):  # Its receipts can't be read now.
-            if index.day(name).keeps_all and not was_called_off:
+            if index.day(name).keeps_all and not index.equals.has_any(name):
                 index.put(owing(index.day(name), now_s))
+            continue
+        if not indexes_of(ledger, files):
+            continue
+        day, is_separable = index.day(name), False
+        try:
+            require_separable(day, ledger, files)
+            is_separable = True
+            _require_given_up(index, name, ledger, files)
+            index.put(owing(day, now_s))
         except HypersumError as error:
             log.error("%s has a retracted file again: %s", name, error)
-            if (day := index.day(name)).retracting:
-                day = day.without_recount("a restore has found that another file rests on it")
-            index.put(replace(day, doubtful=day.doubtful or not was_called_off))
+            if day.retracting or not (day.called_off or day.awaited):
+                day = day.without_recount("a restore has found that another file rests on a retracted one")
+            index.put(replace(day, doubtful=day.doubtful or not is_separable))

@@ -118,12 +118,16 @@ def drill(
             )
         yield _from_table(view, by, conditions, sort, top)
         return
-    will_do = will_do and not breakdown.lack_of(view, by, conditions)
+    may_do, will_do = will_do, will_do and not breakdown.lack_of(view, by, conditions)
     with ExitStack() as stack:
         found, are_gone = None, all(0 < one.cutoff <= one.expired for one in view.manifests.values())
-        with suppress(*[NotFound, Denied] * will_do):
-            if not (will_do and are_gone):
-                found = stack.enter_context(_from_captures(view, by, conditions, cast(Sort, sort), top))
+        try:
+            with suppress(*[NotFound] * will_do):
+                if not (will_do and are_gone):
+                    found = stack.enter_context(_from_captures(view, by, conditions, cast(Sort, sort), top))
+        except Denied:  # A token that may not read captures waits for the table.
+            if not may_do or breakdown.lack_of(view := view.completed(), by, conditions):
+                raise
         yield found or _from_table(view, by, conditions, sort, top)
 
 

@@ -76,14 +76,16 @@ def rates(
 
 
 def _newest(view: View, day: str, each: Each) -> str:
-    """Return the last period in which the day has any packet. A selection may have fallen silent before."""
+    """Return the last period in which the selected taps have any packet. A host may have gone before."""
     whole = view.whole(day)
-    if not (hours := sorted(whole.periods.keys() & HOURS)):
+    taps = [tap for tap in view.selection.taps or whole.taps if tap in whole.taps]
+    if not (hours := [hour for hour in HOURS if any(whole.taps[tap].packets[hour] for tap in taps)]):
         return ""
     if each == "hour":
         return second_text(start_s(day) + 3600 * hours[-1]) + "Z"
     last = View(view.store, Selection((day,), hours=(hours[-1],)), {day: whole})
-    return max((row[each] for row in _sums(last, [each], Conditions())), default="")
+    rows = _sums(last, [each, *["tap"] * bool(view.selection.taps)], Conditions())
+    return max((row[each] for row in rows if row.get("tap", taps[0]) in taps), default="")
 
 
 def _sums(view: View, by: Sequence[str], conditions: Conditions) -> Iterator[dict[str, Any]]:
