@@ -20,25 +20,16 @@ The nodes' own requests are outside both limits. Otherwise nodes that each pass 
 
 The weights of the budget are estimates of buffers, and no measure of what a request really takes. The work that a request starts, such as a scan or a count, has limits of its own.
 
-## Turns at TLS
+## Memory for strangers
 
-2,048 connections without a token were too many to give TLS state to ([F4](bugs/F4.md)), and too few to give up: 2,000 nodes may call one coordinator at once.
+A connection without a token allocates 360 KiB, so 2,048 of them and the requests' budget could together pass a core's gibibyte ([F4](bugs/F4.md)). But 2,000 nodes or readers may call one process at once.
 
 | Option | State |
 | --- | --- |
 | Keep 512, and close the oldest | Not built. A sound crowd on busy machines would push out its own handshakes, and call again |
 | A smaller buffer | Not built. Its size is compiled into uvloop |
-| Give TLS state only once a byte has come | Not built. One byte would get round it |
-| 512 have TLS state, and the others queue. While some wait, those that have had 2 s and 20 turns of the loop are closed | Built. The limit of 2,048 still closes the oldest, so a fast flood moves the queue on and can't hold it |
+| 512 have TLS state, and the others queue. While some wait, those that have had 2 s are closed | Built, and undone. 3,000 stalled connections allocated 172 to 196 MiB, for 494 to 661. But a new one waited 8.6 s behind them, and a sound crowd that was slower than 2 s was cut off ([X1102](bugs/X1102.md)) |
+| The same queue, and close none early | Not built. 512 stalled connections would keep all others out for 30 s |
+| Strangers and requests share 844 MiB, and the oldest strangers give way | Built. It needs no guess at how slow a sound caller is, and closes none while there is memory |
 
-The first version freed a seat before the loop had freed its buffer, and so took 303 MiB for a moment. A connection that has waited now lets three turns pass.
-
-One node of one core, on a busy machine, with 3,000 stalled connections and one run each:
-
-| They have sent | MiB allocated, before | After | Seconds for a new connection's call, before | After |
-| --- | --- | --- | --- | --- |
-| Nothing | 661 | 172 | 0.1 | 8.6 |
-| The first message of TLS | 652 | 188 | 18.6 | 18.5 |
-| Most of a head, too slowly to reach 2,048 | 494 | 196 | 0.0 | 0.0 |
-
-So a new connection can wait for up to four rounds of 2 s while over 512 others stall. Those that have shown a token don't wait.
+So stalled connections alone still allocate up to 720 MiB, of which under half is resident. They give it back as requests need it, down to 180 MiB. The nodes' own work is outside that sum, as it is outside the budget.

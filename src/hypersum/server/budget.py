@@ -55,6 +55,7 @@ class _Pool:
         """`sizes` gives how much there is without the reserve, and in it."""
         self._what, self._modest, self._sizes = what, modest, sizes
         self._held, self._used = Counter[str](), 0
+        self.on_change: Callable[[int], None] = lambda _: None  # It is told how much is used.
 
     def take(self, token: str, size: int) -> None:
         common, reserve = self._sizes()
@@ -66,12 +67,14 @@ class _Pool:
             )
         self._held[token] += size
         self._used += size
+        self.on_change(self._used)
 
     def give_back(self, token: str, size: int) -> None:
         self._used -= size
         self._held[token] -= size
         if not self._held[token]:
             del self._held[token]
+        self.on_change(self._used)
 
 
 def _connections() -> tuple[int, int]:

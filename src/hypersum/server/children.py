@@ -23,7 +23,6 @@ from hypersum.etcd.members import ADVERT_ROUTE
 from hypersum.node import memory
 from hypersum.node.transport import peer_route
 from hypersum.protocol import api, messages, uploads
-from hypersum.server.door import Door
 from hypersum.server.links import (
     POLL_S,
     Child,
@@ -113,7 +112,7 @@ async def _serve(node: Node, front: ProcessLink, child: Child, children: Sequenc
     # Unreferenced, it would stop listening.
     private = await start(Routes(node, routes.jobs).application(), node.is_stuck)
     await web.SockSite(private, child.link.listener, backlog=BACKLOG).start()
-    door = Door(public, node.identity.server_context)
+    door = node.open_door(public)
 
     def take() -> None:
         for connection in child.take_dealt():
