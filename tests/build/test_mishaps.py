@@ -281,7 +281,7 @@ def test_a_spoiled_copy_keeps_the_sound_file_out_only_until_its_day_is_deleted(s
     start = TRAFFIC.pcap(spoiled)
     build([write(spool / "a.pcap", start[:-2] + b"12" + TRAFFIC.pcap(count)[len(start) :])], store)
     [refusal] = build([write(spool / "a.pcap", TRAFFIC.pcap())], store).refused
-    assert "`hypersum delete`" in str(refusal)
-    run("delete", DAY, "--store", store)
+    assert "`hypersum delete --wrong`" in str(refusal)
+    run("delete", DAY, "--wrong", "--store", store)
     assert not build([spool], store).refused
     assert cells_of(store, DAY) == TRAFFIC.cells()
