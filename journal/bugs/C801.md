@@ -11,5 +11,5 @@ Status: fixed. What was left was chance in its test.
 - **Limit:** The two runs still place the open day's tiles by chance, so their full disks differ by up to 2 kB either way, where a file takes 20.
 - **Seen again** at 6c569324, as 9 files against 10, and gone with the next change of schedule. The full disk held the same bytes of captures, leaves, tiles and lists in both runs, and no moved copy. It differed by 100 bytes of checkpoint and by one batch of 739, and was 13 bytes over. After the checkpoint, the open day's record went to the journal twice in one run and once in the other, and no batch told of a move. A second checkpoint just before a capture goes would win that kilobyte, but not the tiles' chance, so neither the system nor the test has changed. About one schedule in twenty should fail so (projected from 1 kB in 20).
 - **Seen a third time,** as 19 files against 20. The full disk again held no moved copy, and was 398 bytes over. The test compared two runs whose new tiles fall differently, in whole files, so it failed whenever that noise crossed a file's edge.
-- **The test now** looks at one run, and counts bytes: when the first capture goes, no full disk may hold any copy that moving brought it, and one of them must have had some. The old form let a loss of up to a file pass. It fails if moved copies are never given back. The test beside it still checks the journal's batches.
+- **The test now** looks at one run, and counts bytes: when the first capture goes, no full disk may hold any copy that moving brought it, and one of them must have had some. It also keeps the comparison, with one file of slack, which two testers asked for. It fails if moved copies are never given back. The test beside it still checks the journal's batches.
 - **Its neighbour,** `test_a_stripes_added_copies_are_all_given_back_before_a_capture_goes_early`, failed for one schedule in nine. One or two shards had a second copy on the same machine, where the balancer had swapped two nodes' slots and the disks had filled halfway through. That copy is needed until the other shard has moved, and is no added copy, so the test now counts machines. Such a swap still holds a shard's room until a capture has gone.

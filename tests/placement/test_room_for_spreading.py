@@ -6,6 +6,7 @@ from unittest.mock import patch
 import pytest
 
 from hypersum.control.audit.copy_check import are_in_place
+from hypersum.control.state.spreading import SpreadingRoom
 from hypersum.control.upkeep.janitor import Janitor
 from hypersum.node.storage import Storage
 from hypersum.paths import listed
@@ -134,7 +135,10 @@ def test_uploads_get_the_room_that_they_would_have_had_and_then_go_on(tmp_path):
                 await asyncio.sleep(25)
         on_full_disks, files = kept[0]
         assert on_full_disks.keys() & gained and not any(on_full_disks.values()) and files >= 9
+        assert files >= with_nothing_moved - 1  # The runs' new tiles fall differently, which may cost one.
 
+    with patch.object(SpreadingRoom, "spreads", lambda *_: False):
+        with_nothing_moved = files_until_a_capture_goes(tmp_path / "unmoved", "aa a a")
     with patch.object(Site, "boot", booting):
         run(scenario, tmp_path, keep_captures_s=1e8)
 

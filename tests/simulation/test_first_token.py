@@ -2,11 +2,14 @@
 
 import asyncio
 from contextlib import nullcontext
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
 from hypersum.errors import Denied
+from hypersum.node.disk_memory import DiskMemory
+from hypersum.node.label import read_label
 from hypersum.protocol import api
 from hypersum.protocol.tokens import token_digest
 from tests.simulation.loop import simulate
@@ -45,6 +48,25 @@ def test_the_new_token_restores_the_catalog_and_stays_until_it_is_revoked(halted
             role(secret("new"))
 
     simulate(scenario(), 0)
+
+
+def test_every_label_has_lost_an_admins_token_once_its_revocation_returns():
+    """A halted catalog takes the admins that the newest label names."""
+
+    async def scenario():
+        await create(cluster := await started(), "second", "admin")
+        await asyncio.sleep(2)
+        await cluster.ask(api.RevokeToken("second"))
+        labels = [read_label(disk, None) for disk in cluster.disks.values()]
+        assert {grant.token.name for label in labels for grant in label.tokens.admins} == {"admin"}
+
+    async def lagging(memory):
+        while True:
+            await memory.save()
+            await asyncio.sleep(1.9)
+
+    with patch.object(DiskMemory, "keep_saving", lagging):
+        simulate(scenario(), 0)
 
 
 @pytest.mark.parametrize("without", [0, 9])

@@ -67,6 +67,12 @@ class DiskMemory:
             self.disk = replace(self.disk, tenure=self.tenure)
 
     @property
+    def has_dropped_an_admin(self) -> bool:
+        """Whether the saved label still names one, whose token a halted catalog would take from there."""
+        saved, tokens = self._saved and self._saved.tokens, self.disk.tokens
+        return bool(saved and tokens and saved is not tokens and not {*saved.admins} <= {*tokens.admins})
+
+    @property
     def revocations(self) -> set[Grant]:
         return {grant for one in (self.disk.tokens, *self.disk.of_halts) if one for grant in one.revocations}
 
@@ -166,7 +172,12 @@ class DiskMemory:
         wanted = self.disk
         async with self._saving:
             saved, disk = self._saved, self.disk
-            if not saved or _is_behind(saved, wanted) or saved.of_halts != disk.of_halts:
+            if (
+                not saved
+                or _is_behind(saved, wanted)
+                or saved.of_halts != disk.of_halts
+                or self.has_dropped_an_admin
+            ):
                 await asyncio.to_thread(self._write_label, disk)
                 self._saved = disk
 

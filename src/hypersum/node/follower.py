@@ -244,6 +244,8 @@ class Follower:
         if not heartbeat.trusted:  # It tells nobody anything, and mustn't make an old disk a witness.
             return replace(echo, term_id=self.memory.noted_term)
         self.memory.note(heartbeat, view, self.down)
+        if self.memory.has_dropped_an_admin and not self.is_hung():
+            await self.memory.save()  # The revocation returns once all have answered.
         return replace(echo, of_halts=self.memory.disk.of_halts, keeps_proofs=bool(heartbeat.proof))
 
     def _is_listed_elsewhere(self, view: View) -> bool:
