@@ -65,6 +65,19 @@ def test_files_with_one_filler_are_not_compared_with_each_other(count, order, mo
     with_days(scenario)
 
 
+def test_a_short_file_is_not_compared_with_the_later_long_ones_that_have_its_filler(monkeypatch):
+    async def scenario(days):
+        for number in 5, 6, 7, 70, 71:
+            await days.send(wire.pcap([FILLER, *minute(number, 3000)]))
+        with monkeypatch.context() as patch:
+            patch.delattr(Pieces, "identities")
+            await days.send(wire.pcap([FILLER, *minute(0, 3)]))
+        await days.send(wire.pcap([FILLER, *minute(7, 3000)[:30]]))
+        assert days.total == 5 * 3001 + 4
+
+    with_days(scenario)
+
+
 @pytest.mark.parametrize("count", [30, 120])
 def test_an_upload_costs_no_more_for_each_earlier_file_with_its_filler(count):
     async def scenario(days):

@@ -194,3 +194,28 @@ def test_a_verdict_holds_for_the_day_as_it_is_after_the_last_page(change):
         "compaction": (np.r_[EACH + 1, EACH + 1 : 2 * FEW * EACH : 2], ""),
     }[change]
     with_days(scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Z1103: each new file needs another reading")
+def test_a_large_file_is_counted_while_small_ones_of_its_time_keep_coming():
+    async def scenario(days):
+        async def offer(one):
+            assert len(days.files) < 6
+            await days.send(part(packets(FEW), slice(len(days.files) * EACH, (len(days.files) + 1) * EACH)))
+            return await days.index.offer(one)
+
+        await admit(days.segment_of(bulk(*packets(FEW, 5000, 10**6))), Pieces(days), offer)
+
+    with_days(scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Z1105: each file has a reading of its own")
+def test_a_file_that_lacks_one_record_of_each_of_many_is_read_only_a_few_times():
+    async def scenario(days):
+        for first in range(0, FEW * EACH, EACH):
+            await days.send(bulk(seconds[first : first + EACH], sources[first : first + EACH]))
+        await days.send(bulk(seconds, sources + 10**6 * (np.arange(len(sources)) % EACH == 0)))
+        assert days.searches < FEW + 5
+
+    seconds, sources = packets(FEW)
+    with_days(scenario)
