@@ -20,7 +20,7 @@ They were weighed by reasoning, and only the last was built.
 - A cluster that has a home, or has ever told a run of a version or taken one back, refuses a bare `delete` call. The command then makes a run for just those days, which reads each back and lets it expire. So all that guards an expiry guards it too, and late files stay on their taps.
 - `--unarchived` is needed for a home that is out of reach while the disks are full. Without it the operator would have to call a sound day wrong.
 - `--wrong` notes the digests of the day's manifests, and of the entries that it came from or expired as. The entries find what earlier releases took back ([O1003](bugs/O1003.md)), and a day that has been thinned since.
-- The verdict is `withdrawn` while the cluster has no replacement, so that no run warns for ever of days of stray times.
+- The verdict is `withdrawn` while the day has had no replacement, so that no run warns for ever of days of stray times.
 - A verdict's number is at least the time of the deletion. So an archive hears each deletion once, a later `--choose` stands, and a later deletion overrides that. The old test, whether the word `deleted` was there, missed a second deletion. A choice that is made between a deletion and the archive's next run is overridden, which ends in a refusal.
 - What 0.10.0 had noted as replaced stays so, and so does a deletion that an operator had followed with `publish`. One that only sign-offs had followed, and that no run has passed on, leaves two lives and a refusal.
 
@@ -32,6 +32,6 @@ A tester broke it in eight ways, Y1101 to Y1108. The worst was one more guess: a
 
 - A script that corrects a day needs `--wrong`. Without it the day expires, and the files are refused with a message, so nothing is lost.
 - `delete` must run where the home can be read, and takes as long as reading the day.
-- Each run reads the lists of every day that the cluster still has, to see that their blobs are there.
+- Each run reads the lists of every day that the cluster still has, to see that their blobs are there. With nothing to copy, a run over 100 small days in a folder took 1.3 s of CPU, against 0.5 s for 0.10.0 (three runs each). Large days and buckets were not timed. A list that is there and can't be read, as in cold storage, fails no plain run.
 - An archive other than the home serves a wrong day until its next run. An archive that nobody has changed can only answer as before.
 - An archive's list of taps is that of its last run, and one that only 0.9.0 or earlier wrote has none ([K1085](bugs/K1085.md)).

@@ -121,15 +121,18 @@ def rebuild(out: Path, day: str, first: Callable[[DayIndex], Awaitable[bool]] | 
         return asyncio.run(_Builder(crew, jobs, shape, BuildResult()).rebuild(day, first))
 
 
-def delete(out: Path, first: str, last: str, *, dry_run: bool = False) -> dict[str, int]:
+def delete(out: Path, first: str, last: str, *, dry_run: bool = False, wrong: bool = False) -> dict[str, int]:
     """Have a folder forget its days from `first` to `last`, so that their files can be built afresh.
 
     Returns how many captures each had. The captures themselves lie elsewhere, and stay.
+    If the days are `wrong`, the next one isn't to miss their taps.
     """
     _require_folder(out)
     with _locked(out), closing(Crew(out, 0, (shape := Shape()).sample_stride)) as crew:
         crew.blobs.prepare()
-        return asyncio.run(_Builder(crew, 1, shape, BuildResult()).delete(first, last, dry_run=dry_run))
+        return asyncio.run(
+            _Builder(crew, 1, shape, BuildResult()).delete(first, last, dry_run=dry_run, wrong=wrong)
+        )
 
 
 def retire(out: Path, taps: Sequence[str]) -> None:
@@ -272,7 +275,7 @@ class _Builder:
             changed.append(name)
         return DayInfo(name, (day := self.index.day(name)).last_version, day.packets)
 
-    async def delete(self, first: str, last: str, *, dry_run: bool) -> dict[str, int]:
+    async def delete(self, first: str, last: str, *, dry_run: bool, wrong: bool) -> dict[str, int]:
         async with self._writing() as changed:
             days = sorted(self.index.days.items())
             found = {name: day.receipts for name, day in days if day.receipts and first <= name <= last}
@@ -281,6 +284,8 @@ class _Builder:
                     await self.index.ledger(name)
                 await self._rounds().with_senders(name)
                 self.index.delete(name)
+                if wrong:
+                    self.index.put(replace(self.index.day(name), unlisted_senders=()))
                 changed.append(name)
         return found
 

@@ -170,3 +170,13 @@ def test_a_tap_that_a_folder_retires_is_missed_only_before_its_last_day(tmp_path
 
 def test_the_calendars_last_day_has_no_later_one():
     assert [day_after(day) for day in ("9999-12-30", "9999-12-31")] == ["9999-12-31"] * 2
+
+
+def test_no_tap_of_a_day_that_was_wrong_is_missed(two_taps, tmp_path):
+    client, store = two_taps
+    build(tmp_path, FIRST, (0, "east"), (1, "west"))
+    for one in store, tmp_path / "store":
+        run("delete", FIRST, "--wrong", "--store", one)
+    send_second(client)
+    build(tmp_path, SECOND, (0, "east"))
+    assert gaps_for_readers(store, SECOND) == gaps_for_readers(tmp_path / "store", SECOND) == []

@@ -60,7 +60,8 @@ class Life:
         self.retracted = frozenset()  # In any history of the site.
         self.retracted_by = {}  # For each archive, those that were when it got its copy in `given`.
         self.went_back = self.has_deleted = False
-        self.is_plain = True  # The site has neither gone back, nor deleted without a word, nor undone that.
+        self.is_plain = True  # The site has neither gone back, nor undone a deletion with an old copy.
+        self.left_standing = set()  # The lives that the archives had at a deletion without `wrong`.
         # The number of the last word on one more tap, and whether that lists it. Also as each archive has it.
         self.extra_tap = dict.fromkeys(("cluster", self.home, self.second), (-1, False))
         site.call(api.SetTap(TAPS[0], True, (*TAPS[1:], "silent")))  # So it never falls due by sign-offs.
@@ -126,7 +127,8 @@ class Life:
         assert self.went_back or any(self.tells_of_withdrawals(life) for life in right)
         self.given[place], self.retracted_by[place] = (right[0], cells_of(right[0], DAY)), self.retracted
         if outcome.undecided:
-            assert not self.is_plain and all(life in outcome.undecided for life in lives)
+            assert not self.is_plain or self.left_standing.intersection(lives)
+            assert all(life in outcome.undecided for life in lives)
             with pytest.raises(Undecided):
                 view(place, DAY)
             if not self.went_back:
@@ -217,7 +219,12 @@ class Life:
         self.note_archived_withdrawals(self.second)
 
     def expire(self):
-        self.site.drop_captures(DAY)
+        if len(self.model.files) % 2 == 0 and not self.went_back:  # For room, with its captures.
+            self.archive(self.home)
+            run("delete", DAY, "--store", self.site.store, code=int(self.model.expired))
+            self.model.expired = True
+        else:
+            self.site.drop_captures(DAY)
         self.archive(self.home)
         assert self.model.expired or self.went_back
 
@@ -254,7 +261,8 @@ class Life:
 
     def delete(self, wrong=False):
         self.site.call(api.Delete(DAY, wrong=wrong, unarchived=not wrong))
-        self.is_plain &= wrong
+        for place in () if wrong else (self.home, self.second):
+            self.left_standing |= {f"{place}#{entry.life}" for entry in Archive(place).entries_of(DAY)}
         self.model, self.has_deleted = Model(words=dict.fromkeys(self.model.taps(False), False)), True
 
     def kill(self):

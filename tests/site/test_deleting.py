@@ -282,6 +282,16 @@ def test_a_run_that_a_deletion_overtakes_sets_its_own_entry_aside(site, home):
         cells_of(home, DAY)
 
 
+def test_a_list_in_cold_storage_fails_only_a_run_that_must_read_it(site, home):
+    site.send(DAY, 1)
+    site.archive(DAY, home, expire_here=True)
+    for path in list((home / "days" / DAY).glob("*.pages*")):
+        path.unlink()
+        path.symlink_to(path.name)  # Unlike a file's mode, a loop stops root too.
+    assert not cron(site, home).err
+    assert "stays" in delete(site, code=1).err and is_kept(site)
+
+
 def day_of_versions(*digests, **fields):
     parts = (Part(Ref("", (), 0, 0), digest) for digest in digests)
     return Day(DAY, 1, snapshots=tuple(Snapshot(part, 1, 1, 1, 0.0) for part in parts), **fields)

@@ -319,7 +319,7 @@ def test_a_second_archive_learns_of_a_replacement_that_has_left_the_cluster(site
     _, right = correct(site, day, second := tmp_path / "second")
     (site.archive if gone == "deleted for room" else site.expire)(day, home := tmp_path / "home")
     site.call(api.Delete(day, unarchived=True, give_up=gone != "deleted for room"))
-    assert site.archive(day, second).set_aside and is_refused(second, day)
+    assert site.archive(day, second).undecided and is_refused(second, day)
     site.take_back(day, home)
     site.archive(day, second)
     assert cells_of(second, day) == right

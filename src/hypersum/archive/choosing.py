@@ -59,10 +59,12 @@ def set_aside_wrong(archive: Archive, day: api.HeldDay, entries: Collection[Entr
     spared = [one for one in found if _is_spared(archive, one, found)]
     for entry in spared:
         archive.put_verdict(entry, Word.CHOSEN, found.pop(entry))
-    # Only a life that is passed over doesn't hide the one that it came from.
-    word = Word.PASSED if spared else Word.DELETED if entry_of(day) else Word.WITHDRAWN
+    has_later = bool(found and entry_of(day))
+    replaced = {one.said_ms for one in day.wrong if one.is_replaced or has_later}
     for entry, said_ms in found.items():
-        archive.put_verdict(entry, word, said_ms)
+        word = Word.DELETED if said_ms in replaced else Word.WITHDRAWN
+        # Only a life that is passed over doesn't hide the one that it came from.
+        archive.put_verdict(entry, Word.PASSED if spared else word, said_ms)
     return [entry.life for entry in found]
 
 

@@ -21,7 +21,7 @@ from msgspec.structs import asdict, replace
 from hypersum import paths
 from hypersum.archive import fences
 from hypersum.archive.entries import Entry, Verdict, Word, cluster_of, may_replace, trunk_of
-from hypersum.archive.objects import BucketObjects, FolderObjects, is_url
+from hypersum.archive.objects import ArchiveFailure, BucketObjects, FolderObjects, is_url
 from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
 from hypersum.forks import Lock
 from hypersum.matrix.tile import slice_tile
@@ -271,10 +271,15 @@ class Archive(Source):
         return own.union(blob for blob in mended if blob.startswith(f"{day}/"))
 
     def has_blobs(self, entry: Entry, each: Callable[..., Iterable[Any]]) -> bool:
-        """Whether each blob of an entry is there. Only its lists are read."""
-        with suppress(Corrupt, NotFound):
+        """Whether no blob of an entry is seen to be gone. Only its lists are read."""
+        try:
             return self.blobs_of(entry, each) <= self.present(entry.day)
-        return False
+        except (Corrupt, NotFound):
+            return False
+        except ArchiveFailure:
+            raise
+        except Unavailable:  # A list in cold storage can't be read, and isn't lost.
+            return True
 
     def read_back(self, entry: Entry, each: Callable[..., Iterable[Any]]) -> int:
         """Check every byte that taking an entry back would need, and return how many those are."""

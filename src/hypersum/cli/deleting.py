@@ -38,7 +38,7 @@ def delete(
             raise HypersumError(
                 f"{store} is a folder, which deletes only whole days: leave out --captures and --give-up"
             )
-        return _delete_from_folder(day, store, dry_run=dry_run, yes=yes, as_json=as_json)
+        return _delete_from_folder(day, store, dry_run=dry_run, wrong=wrong, yes=yes, as_json=as_json)
     from hypersum.analysis.shared.threads import each
     from hypersum.protocol import api
 
@@ -102,14 +102,16 @@ def _require_one(days: list[str], what: str = "") -> None:
         )
 
 
-def _delete_from_folder(text: str, folder: Path, *, dry_run: bool, yes: bool, as_json: bool) -> None:
+def _delete_from_folder(
+    text: str, folder: Path, *, dry_run: bool, wrong: bool, yes: bool, as_json: bool
+) -> None:
     from hypersum import build
 
     first, dots, last = text.partition("..")
     first, last = parse_day(first), parse_day(last if dots else first)
     if not (yes or dry_run or first == last):
         _require_one(list(build.delete(folder, first, last, dry_run=True)))
-    if not (days := build.delete(folder, first, last, dry_run=dry_run)):
+    if not (days := build.delete(folder, first, last, dry_run=dry_run, wrong=wrong)):
         raise NotFound(f"{folder} has no captures of {text}: see `hypersum days`")
     if as_json:
         return print_json({"captures": sum(days.values())})

@@ -47,7 +47,10 @@ def _joined(*groups: Iterable[bytes]) -> tuple[bytes, ...]:
 def _upgraded(own: _Versions, day: Day) -> _Versions:
     """What an operator had replaced under release 0.10.0 stays so. The taps' sign-offs are no such word."""
     is_replaced = own.is_vouched and own.since == day.last_deletion and day.publication
-    wrong = (api.Wrong(digest, 0) for digest in _joined(own.replaced, own.discarded if is_replaced else ()))
+    wrong = (
+        api.Wrong(digest, 0, is_replaced=True)
+        for digest in _joined(own.replaced, own.discarded if is_replaced else ())
+    )
     return replace(own, wrong=(*wrong, *own.wrong), discarded=(), is_vouched=False, replaced=())
 
 
@@ -125,6 +128,8 @@ class Versions:
             earlier = (one for one in own.wrong if one.digest not in digests)
             wrong = *earlier, *(api.Wrong(digest, said_ms) for digest in digests)
             own = replace(own, wrong=wrong[-KEPT_WRONG:])
+        elif own.given:
+            own = replace(own, wrong=tuple(replace(one, is_replaced=True) for one in own.wrong))
         self._put(day, own)
 
     def take_back(self, day: Day, source: bytes, *, is_named: bool) -> None:

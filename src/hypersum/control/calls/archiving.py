@@ -148,6 +148,8 @@ class Archiving:
         deletion = await carry_out(call)
         if not (call.dry_run or call.captures_only):
             self._versions.note_deleted(before, is_wrong=call.wrong)
+            if call.wrong:  # Its taps may be wrong too, so the next day isn't to miss them.
+                self._index.put(replace(self._index.day(call.day), unlisted_senders=()))
         return replace(deletion, expiring_days=int(expires))
 
     async def take_taps(self, call: api.TakeTaps) -> list[api.Tap]:

@@ -115,6 +115,7 @@ class Wrong(Struct, frozen=True, array_like=True):
     digest: bytes  # Of its manifest, or of an entry that has it.
     said_ms: int  # When that was. It is 0 if release 0.10.0 took a later publication for that word.
     is_undone: bool = False  # The operator has since taken that manifest back, so no word on it holds.
+    is_replaced: bool = False  # Some archive may have a later life, which has left the cluster too.
 
 
 class HeldDay(Struct, frozen=True, omit_defaults=True):
