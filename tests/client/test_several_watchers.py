@@ -17,13 +17,14 @@ from hypersum.tap import posts, spool, state
 from hypersum.tap.book import DISKS
 from hypersum.tap.disk.facts import IDLE_S
 from hypersum.tap.disk.mounts import Disk
+from hypersum.tap.fellows import Fellows
 from hypersum.tap.reports import Reports
 from hypersum.tap.run import take_over
 from hypersum.tap.sender import Sender
 from hypersum.tap.sending import send
 from hypersum.tap.watch import Watcher
 from tests.client.commands import run, write
-from tests.client.spools import forbid
+from tests.client.spools import NotingCluster, forbid
 from tests.support.client.live import Capture, Link
 from tests.support.client.lost_files import capture_at
 from tests.support.client.watcher import MONDAY, Tap
@@ -143,6 +144,56 @@ def test_a_read_only_folder_is_known_again_by_its_state_folder_or_its_kernel(tmp
         return api.Signer(name, name, (posts.name_of(tmp_path, "one" if lasts == "state" else name),))
 
     assert len(with_signer((signer("old"),), signer("new"))) == 1 + (lasts == "neither")
+
+
+def signer_of(watcher):
+    watcher.scan()
+    return Reports(watcher, "")._of("east").signer
+
+
+def container(tmp_path, monkeypatch, name):
+    """Return a watcher of a new volume, which is always at the same path."""
+    if (folder := tmp_path / "east").exists():
+        folder.rename(tmp_path / f"before-{name}")
+    folder.mkdir()
+    monkeypatch.setattr(state, "host_digest", lambda: name)
+    return closing(Watcher(Sender(NotingCluster(), "east"), [folder]))
+
+
+def test_a_container_leaves_one_ledger_however_often_it_is_made_again(tmp_path, monkeypatch):
+    signers = ()
+    for number in range(state.KEPT_SUCCEEDED + 4):
+        with container(tmp_path, monkeypatch, str(number)) as watcher:
+            signers = with_signer(signers, signer_of(watcher))
+        assert len(signers) == 1
+
+
+def test_a_ledger_that_reports_again_after_its_clone_has_succeeded_it_stays(tmp_path, monkeypatch):
+    reports = []
+    for name in "original", "clone":
+        with container(tmp_path, monkeypatch, name) as watcher:
+            reports.append(signer_of(watcher))
+    assert [len(reduce(with_signer, reports * times, ())) for times in (1, 2, 3)] == [1, 2, 2]
+
+
+def test_a_watcher_takes_the_place_of_one_that_had_an_inner_folder(tmp_path, monkeypatch):
+    (inner := tmp_path / "spool/east").mkdir(parents=True)
+    signers = ()
+    for folder in inner, inner.parent:
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / f"state-{folder.name}"))
+        with closing(Watcher(Sender(NotingCluster()), [folder])) as watcher:
+            watcher.book("east")
+            signers = with_signer(signers, signer_of(watcher))
+    assert len(signers) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="M1101: it looks like the first, made again")
+def test_a_second_containers_first_start_ends_no_hold_of_the_first(tmp_path, monkeypatch):
+    for name in "first", "second":
+        with container(tmp_path, monkeypatch, name) as watcher:
+            watcher.scan()
+            unseen = Fellows(watcher.book("east"), watcher.presence).unseen(MONDAY)
+    assert unseen
 
 
 class Host:

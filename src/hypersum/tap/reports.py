@@ -61,13 +61,17 @@ class Reports:
 
     def _signer(self, tap: str) -> api.Signer:
         """A ledger is for the folders of all its watchers."""
-        names = {*self._driver.presence.claim.names}
+        names, succeeded = {*self._driver.presence.claim.names}, set[str]()
         with suppress(OSError):
             for cluster, _, claim in state.claims():
-                names |= claim.names if cluster == self._driver.cluster and tap in claim.taps else set()
+                if cluster == self._driver.cluster and tap in claim.taps:
+                    (succeeded if claim.is_succeeded else names).update(claim.names)
         folders = sorted(names) if len(names) <= api.MOST_FOLDERS else [digest_of(sorted(names))]
         host, has_lost = socket.gethostname(), self._has_lost(tap)
-        return api.Signer(state.signer_id(), host, tuple(folders), has_lost, state.own_name())
+        others = (
+            tuple(sorted(some)[: api.MOST_FOLDERS]) for some in (self._driver.inner_names(tap), succeeded)
+        )
+        return api.Signer(state.signer_id(), host, tuple(folders), has_lost, state.own_name(), *others)
 
     def _has_lost(self, tap: str) -> bool:
         book = self._driver.books[tap]

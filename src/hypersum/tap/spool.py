@@ -107,6 +107,13 @@ class Spool(Driver):
             self._proofs = editions, cache(self._proofs_in)
         self.poster.keep_up({*self._reals, *map(self.real_folder, (*self._links, *inner))}, self._proofs[1])
 
+    def inner_names(self, tap: str) -> set[str]:
+        """Return the names of the tap's folders that another watcher may have been given."""
+        named = (
+            self.real_folder(one) for one, listing in self.scanner.folders.items() if POSTS in listing.inodes
+        )
+        return {posts.name_of(one, state.own_name()) for one in named if self._taps_by_folder.get(one) == tap}
+
     def _proofs_in(self, folder: Path) -> set[bytes]:
         is_below = cache(lambda inner: inner.is_relative_to(folder))
         return {

@@ -18,17 +18,18 @@ KEPT_DAYS = 64  # That some of them have signed. An older one needs `send --done
 
 def with_signer(signers: tuple[api.Signer, ...], new: api.Signer) -> tuple[api.Signer, ...]:
     """Two that both run with the same folders take turns. Either sends all that the other would."""
-    if new in signers and not any(_is_covered(one, new) for one in signers if one != new):
-        return signers
-    others = (one for one in signers if one.id != new.id and not _is_covered(one, new))
-    return (*others, new)[:MOST_SIGNERS]
+    # Only its first report ends a ledger that it has succeeded. One that reports again is a clone's original.
+    is_first = all(one.id != new.id for one in signers)
+    folders = *new.folders, *new.inner, *(new.succeeded if is_first else ())
+    names = {name for folder in folders for name in folder.split("/")}  # A folder may have two.
 
+    def is_covered(one: api.Signer) -> bool:
+        knows_more = one.has_lost and not (one.home and one.home == new.home)
+        has_all = all(names.intersection(folder.split("/")) for folder in one.folders)
+        return bool(one.folders) and has_all and not knows_more
 
-def _is_covered(one: api.Signer, other: api.Signer) -> bool:
-    knows_more = one.has_lost and not (one.home and one.home == other.home)
-    names = {name for folder in other.folders for name in folder.split("/")}  # A folder may have two.
-    has_all = all(names.intersection(folder.split("/")) for folder in one.folders)
-    return bool(one.folders) and has_all and not knows_more
+    others = [one for one in signers if one.id != new.id and not is_covered(one)]
+    return signers if {*signers} == {*others, new} else (*others, new)[:MOST_SIGNERS]
 
 
 class Signers:

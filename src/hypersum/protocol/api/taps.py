@@ -53,6 +53,8 @@ class Signer(Struct, frozen=True):
     folders: Annotated[tuple[_Word, ...], Meta(max_length=MOST_FOLDERS)]  # Digests of those that it is for.
     has_lost: bool = False  # A file that has left those holds an unsigned day, which no other could know.
     home: _Word = ""  # Its state folder, which may come back on another host.
+    inner: Annotated[tuple[_Word, ...], Meta(max_length=MOST_FOLDERS)] = ()  # Named folders within `folders`.
+    succeeded: Annotated[tuple[_Word, ...], Meta(max_length=MOST_FOLDERS)] = ()  # An earlier container's.
 
 
 class PartlySigned(Struct, frozen=True):
