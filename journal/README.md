@@ -18,6 +18,7 @@ The testers, reviewers and developers that it names were language models.
 | [bottlenecks](bottlenecks.md) | The limits that we met on separate machines up to release 0.4.0, in order, and what removing each one gained |
 | [build-speed](build-speed.md) | Four passes over `build`'s speed. It reached about twice the Graph Challenge's method, and decompression keeps three times out of reach |
 | [bytes-and-services](bytes-and-services.md) | Bytes and services are two further matrices, which a cluster counts in a second pass, so that no upload or close waits for them |
+| [large-catalogs](large-catalogs.md) | Checkpoints and backups are read in parts while the catalog changes, and a restore holds one day's receipts at a time |
 | [guard-pages](guard-pages.md) | An offer costs the coordinator one page of the search for copies and merges, and a counted file is put together in one place |
 | [passes-after-a-loss](passes-after-a-loss.md) | Only an operator makes a loss of bytes final, and the days take turns at passes in three queues |
 | [capture-copies](capture-copies.md) | A capture was kept whole and in XOR stripes, which moved 30% fewer bytes than three copies. [redundancy](redundancy.md) has replaced it |

@@ -1,4 +1,4 @@
-# The open faults of release 0.10.0
+# The open faults of release 0.11.0
 
 The worst come first. Each link gives the cause, and what was tried.
 A frame that two writers each recorded counts twice by [the rule](counting-records.md#the-old-bugs), so those cases are not listed.
@@ -8,15 +8,25 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | Too few packets | A salvage lacks a sound file's packets that release 0.8.0 or 0.9.0 counted with a lost one. It says so | [H701](bugs/H701.md) |
 | A miscount of a few cells, with a right total | A restore applies only part of an overlap that 0.9.0 recorded, and its two writers had those packets in different orders. This was reasoned, and not seen | [counting-records](counting-records.md#stored-holes) |
 | A loss | Under a file server that leaves no sign, `--remove-sent` removes a silent writer's file when a second writer begins. That needs a tap whose closed files have never been seen to grow, a second writer that begins within a second, a day's silence, or a nearly full spool | [J303](bugs/J303.md) |
-| A lost copy | A node whose disk is unmounted has not yet joined under this release, and has a `new-disk` file or older data under its mount point. Or such data starts within 2.5 s of the disk's last echo | [empty-disks](empty-disks.md) |
+| A loss | With two clusters on one spool, the second watcher has a read-only mount and its own state folder, or has its claim above all that a container with `--tap` sees. `--remove-sent` then doesn't wait for it | [W1112](bugs/W1112.md), [W1106](bugs/W1106.md) |
+| A loss | One of two histories has finished retracting a file, and the other has taken an equal one. A restore lacks it, and marks the day | [E1102](bugs/E1102.md) |
+| A lost copy | A node's first start under this release is on older data under its mount point, or a new node's disk was never mounted. A copy of a whole device, or one onto a disk that was formatted in the same second, starts within 2.5 s of the disk's last echo. Two machines acknowledge on one while the other is away, and the journal's copies may share machines | [empty-disks](empty-disks.md), [machines](machines.md) |
+| A short day, untold | A spool is full for under about three seconds. A tap's second container, with the same state folder and inner path, first starts while the first is stopped | [W1102](bugs/W1102.md), [M1101](bugs/M1101.md) |
+| A double count | An append is a merge, or a copy of another tap's file. A merge begins as a followed file does, and parts from it only in a deleted day: this was seen once, in one process, and its cause is not known | [guard-pages](guard-pages.md) |
+| A wrong note | The drops that a capture states can be lost, told twice or told on the wrong day. Some caveats are missing from one interface, and `taps` can miscount. In the console, a pinned link's findings can change, and a chart can show quiet hours that weren't. These were seen in 0.10.0, and not tried since | No file yet |
 | A wrong answer | A file was retracted and that was undone, while another history served that never heard of either. After a restore the file counts | [retractions](retractions.md) |
-| A loss | A run of the archive is killed just after writing a day's entry, while another site removes that day. The entry then lacks its blobs until `--check` or the day's expiry. With a third run at once, a day can lose the entry that it has just expired into. Both were reasoned, and not seen | [reading-through](reading-through.md) |
-| A wrong answer | An archive serves a deleted day until the first run after its replacement. It also does if the site is lost before that run, and a new one sends fewer files. An archive of release 0.9.0 or earlier lists a tap that was retired after its last day | [archive-lives](archive-lives.md) |
-| A missing caveat | A tap's watchers are on several hosts, or have several state folders. An open file that was never seen to grow comes back shorter, or one is lost within 3 s of its watcher's death. One of a tap's watchers is stopped while it can't read its folder | [tap-ledger](tap-ledger.md#what-is-left) |
+| A wrong answer | An archive other than the home serves a wrong day until its next run, and so does the home if a run is killed just after writing that day's entry. An archive of release 0.9.0 or earlier lists a tap that was retired after its last day | [delete-says-why](delete-says-why.md), [Y1106](bugs/Y1106.md) |
+| A missing caveat | One of a tap's watchers has never reached the cluster, or has lost its state folder. An open file is lost within 3 s of its watcher's death | [positive-proof](positive-proof.md) |
+| A missing caveat | A day that has expired or came from an archive learns of no stopped tap from a day before it that comes later. A cluster knows no senders of a day that 0.9.0 published, or that 0.10.0 took back or let expire | [stopped-taps](stopped-taps.md) |
+| A misleading finding | Beside thinned days, a quiet subnet's routine burst can be a flood of a minute | [D1102](bugs/D1102.md) |
+| A refusal | A ranking with `--proto` of over 20 million rows is refused despite `-n`. A followed file that was retracted from only its first day is refused when sent again, and holds the sign-off | [D1105](bugs/D1105.md), [X1103](bugs/X1103.md) |
+| A wait | A large file waits while unlisted taps keep sending small files of its time. One that lacks a packet of each of many counted files is read once for each | [Z1103](bugs/Z1103.md), [Z1105](bugs/Z1105.md) |
+| A wait | A deleted day that two hosts of one tap fill again needs `send --done`. Another user's claim may have to be removed as that user. A container that keeps neither its state nor its spool needs `tap retire --ledger` | [W1113](bugs/W1113.md), [W1105](bugs/W1105.md), [W1111](bugs/W1111.md) |
+| Overload | 2,000 readers at once overload the control nodes, and most get no answer | No file yet |
+| Growth | With fillers, the ledger of 1970-01-01 gains a receipt for each file. Appends with a stray, or of two open files with one filler, aren't compacted. A file that is sent whole again and again costs the square of its copies | [L1004](bugs/L1004.md), [guard-pages](guard-pages.md) |
 | A double count | A followed file's appends part exactly at midnight, one of its days is deleted and only partly sent again, and then a slice comes. This was reasoned, and not seen. A slice of under 100 packets counts again if another tap has refilled one day of its source | [counting-records](counting-records.md), [changed-tests](changed-tests.md) |
 | A missing note | A snapped or redated copy counts twice by the rule, but nobody is told if it is of stray hours, or of a file that release 0.8.0 or 0.9.0 had matched | [counting-records](counting-records.md) |
 | A missing caveat | A file of a few packets spans the time of a lost one, as a narrow filter of it does | [file-spans](file-spans.md) |
-| A missing caveat | In a `build` folder, a tap is in one day and not in the next | [stopped-taps](stopped-taps.md#what-is-left) |
 | A missing caveat | A file that a release before 0.8.0 took has eight or more strays beside a midnight | [H607](bugs/H607.md) |
 | A missing caveat | No scan ever saw a lost file, and its neighbours are quiet | [J304](bugs/J304.md) |
 | A missing caveat | A site goes back to between two withdrawals of one tap under 0.7.0, and a slow clock dated the archive's entry before the sign-off between them | [O421](bugs/O421.md) |
@@ -36,7 +46,7 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | A wait | When live taps fill the disks, their appends can't be compacted either. In the large site `--so-far` stood still for 86 s, until the cluster had freed the room | [large-site](large-site.md) |
 | A wait | A read of a tap's recounted sums that begins after their node has paused, and before it is called down, waits 30 s | [flaky-tests](flaky-tests.md) |
 | Overload | With several nodes to a core, a zone that returns with old disks may not be seen to be whole within 180 s, and the table's delay there hasn't been measured | [J312](bugs/J312.md) |
-| A wait | A watcher can't read its old notes at the upgrade, or an unreadable file that is no capture leaves its folder. Those days need `send --done`. A file that is a copy for a second cluster is never removed | [tap-ledger](tap-ledger.md) |
+| A wait | A watcher can't read its old notes at the upgrade, or an unreadable file that is no capture leaves its folder. Those days need `send --done`. A file that is a copy for a second cluster is never removed | [K1084](bugs/K1084.md) |
 | A wait | A cluster of three with a node off can't migrate from 0.4.0 | [O24](bugs/O24.md) |
 | A wait | A restore drops a sign-off that followed a withdrawal, if 0.5.0 had served from both the lost catalog and the old one. An open file of under 100 packets is sent up to five minutes late | [O48](bugs/O48.md), [T72](bugs/T72.md) |
 | A wait | What `rsync --append` adds to a file that `--remove-sent` has just removed needs another run of rsync. A deleted day needs `send --done` if a file of under 100 packets has a longer file's filler | [T81](bugs/T81.md), [T705](bugs/T705.md) |
@@ -48,7 +58,6 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | A wait | A sender dies within 3 s before its coordinator, and holds up another sender's sign-off for 10 s. A watcher doesn't offer again a copy that was turned away for a file since retracted, though `send` does | [gone-or-starved](gone-or-starved.md), [retractions](retractions.md) |
 | A refusal | A file is sent again under the other `--mirror` setting while the cluster lacks one of its copies | [mirrors](mirrors.md) |
 | A wait | Under `--until-archived`, a tap that is away for over a day after a day is archived keeps that day's files, if it has expired. A watcher that never removes a file keeps its day from expiring | [tap-ledger](tap-ledger.md) |
-| An early expiry | While data moves apart on nearly full disks, a longer journal can make a capture go one small file sooner. Its test is projected to fail for one schedule in 20 | [C801](bugs/C801.md) |
 | A needless halt | In a cluster that can serve without workers, such as one of three nodes, a lagging control node and one with an old disk can restart without the third, so that a restore is needed. After a power cut, a restore can ask for `--without` though every disk is sound | [J4](bugs/J4.md), [J26](bugs/J26.md) |
 | A needless note or gap | A writer is further out of order across a rotation than within either file. A followed file that is replayed goes on after an empty hour | [file-spans](file-spans.md) |
 | A false alarm | A sound node was once reported on a busy machine | [K3](bugs/K3.md) |
@@ -69,7 +78,6 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 These have no file of their own.
 
 - The last packet of a followed file isn't in `--so-far` while the link is silent, if it ends in zeros.
-- If an archived day's blobs are removed and its entry stays, only a run with `--check` or its expiry notices. `archive --to` takes an address that names a life, and a day can then expire as one that was set aside.
 - If every copy of a table's tile is lost, `hunt` fails until the day is rebuilt.
 - On a thinned day, a prefix with one quiet host has no minutes, and a late file can't make a quiet host busy. Readers are told.
 - A machine whose disks are all unmounted at its first start admits one folder on the system's disk.
@@ -92,7 +100,11 @@ These have no file of their own.
 - `test_day_life.py` accepts `retract`'s refusal of a file "from an archive" without knowing that it came from one, and takes the product's word for whether a life was replaced.
 - A sound node's count of a highly compressible file's first piece is overtaken, which stores it twice and costs up to 3 s.
 - A publication that a rebuild replaces before its table is added never gets one. The table's steps go on merging while a reader waits.
-- A watcher may compress a large plain file twice, if its link is several times slower than its cores or a node is late with parity.
+- A watcher compresses part of a large plain file again if a node declines to make its parity late.
+- On an otherwise idle process, 2,048 stalled connections without a token allocate up to 720 MiB, of which under half is resident. They give way to requests, but not to the nodes' own work ([limits](limits.md#memory-for-strangers)).
+- A swap of slots that full disks stop halfway keeps a shard's second copy until a capture has gone early. One simulated schedule in nine shows it.
+- `delete --dry-run` says "would expire" of a day that the command then refuses, and `delete --wrong` of an empty day doesn't name `archive --withdraw`. No fault run deletes for room or with `--wrong`.
+- An upload of hundreds of days holds up all other offers for 0.1 to 0.2 s at each page of its search.
 - At a rotation, a watcher's appends wait behind up to four questions to the coordinator ([rotation-stalls](rotation-stalls.md)).
 - A watcher reads every process's descriptors for each new open file. Beside 1,500 processes, that held up a rotation of 16 files for 5 to 10 s.
 - A restarted watcher can sign a day off five minutes late, and doesn't say why. It says that a silent link's new file "may be written in place".
@@ -102,5 +114,4 @@ These have no file of their own.
 - A file that went as appends and is then sent whole gives its published day a new version with the same counts.
 - Where hypersum was installed from wheels, a missing extra's message speaks of a folder that isn't there.
 - On Python 3.14, `hypersum --version` into a closed pipe prints "Exception ignored". Its test and one in `test_many_files.py` fail there, and CI runs those only on the system's Python.
-- A crowd of oversized request heads once grew a node by 89 MiB on busy cores, and so failed its test's limit of 80 ([flaky-tests](flaky-tests.md#the-last-runs)).
 - A disk that is mounted over a control node in the instant when that sets its etcd folder aside can have its own set aside. This was reasoned, and not seen.

@@ -29,3 +29,11 @@ Still held whole are a checkpoint of an earlier release, the records other than 
 ## Keeping it small
 
 Taking a day's receipts out at its publication would be simplest. But a small site then loses a day with three copies of one list, where today its captures and the catalog can make it again. So they stay while all days together have under 32 MiB, and beyond that the oldest days go first. Each checkpoint weighs the days as it reads them, so no record has to.
+
+## Measured
+
+`bench.large_catalog` gave three nodes on etcd 1,947,300 records of ballast, which came to 2.6 GiB. The machine's 32 cores had a load of 90 to 170 from other work, so the times are upper bounds.
+
+Two backups took 459 and 619 s, and a restore from the journal 1,266 s. The largest node's main process peaked at 274 MiB, and the command at 126 MiB.
+
+Every record was the same afterwards. A restore from the backup's file was not run at that size, and only `tests/ops/test_large_catalog.py` checks it, with small parts.
