@@ -36,4 +36,4 @@ Taking a day's receipts out at its publication would be simplest. But a small si
 
 Two backups took 459 and 619 s, and a restore from the journal 1,266 s. The largest node's main process peaked at 274 MiB, and the command at 126 MiB.
 
-Every record was the same afterwards. A restore from the backup's file was not run at that size, and only `tests/ops/test_large_catalog.py` checks it, with small parts.
+Every record was the same afterwards. A restore from the backup's file was not run at that size, and only `tests/ops/test_large_catalog.py` checks it, with three parts. A checkpoint of one long blob is restored only in `tests/simulation/test_large_catalogs.py`, with short reads: on that busy machine, three nodes of 0.10.0 on SQLite changed their coordinator 50 times with 330 MiB of ballast, and never wrote it.
