@@ -18,11 +18,12 @@ class _Word:
     """The file that declares a disk new."""
 
     is_given = True
+    date = b"4e9"  # No disk is newer, whatever a fault has done to its clock.
 
     def read_bytes(self):
         if not self.is_given:
             raise FileNotFoundError
-        return b"4e9"  # No disk is newer.
+        return self.date
 
     def unlink(self, missing_ok):
         self.is_given = False

@@ -189,7 +189,10 @@ def test_a_node_that_changed_its_zone_during_the_halt_has_the_new_one_after_the_
 
 
 @pytest.mark.parametrize("field", [b'"witness":["', b'"format":'])
-def test_a_flipped_bit_in_a_label_halts_nothing(field):
+def test_a_flipped_bit_in_a_label_halts_nothing(field, monkeypatch):
+    # A folder without a label is dated by its node's clock, so its first word mustn't lie in the future.
+    monkeypatch.setattr("tests.simulation.disks._Word.date", b"1")
+
     async def scenario():
         await publish(cluster := await started("abcabc"), FILES[:1])
         await stop(cluster, [member := cluster.members[4]], 1)
