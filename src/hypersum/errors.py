@@ -68,6 +68,12 @@ class BackupMissing(NotFound):
     code = "backup-missing"
 
 
+class Wide(HypersumError):
+    """A few rows turn out to fill whole tiles. Ask for them again as a wide question."""
+
+    code = "wide"
+
+
 class Unavailable(HypersumError):
     """A peer is absent or busy, so the outcome is unknown. Try again."""
 
@@ -103,6 +109,5 @@ def from_status(status: int, message: str, code: str = "") -> HypersumError:
     final = Refused, ChainEnded, PartlyCounted, Stale, Denied, NotFound, Corrupt, InvariantError
     kinds = *final, Unavailable, Busy, DiskFull
     general = {kind.status: kind for kind in kinds}.get(status, HypersumError)
-    return {kind.code: kind for kind in (OtherTap, Copy, CopiedAppend, BackupMissing)}.get(code, general)(
-        message
-    )
+    coded = OtherTap, Copy, CopiedAppend, BackupMissing, Wide
+    return {kind.code: kind for kind in coded}.get(code, general)(message)

@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+from collections import Counter
 from concurrent.futures import Future
 from contextlib import nullcontext
 from itertools import count
@@ -18,10 +19,11 @@ from hypersum.analysis.query.stats import stats
 from hypersum.analysis.reader.sites import Here
 from hypersum.matrix.keys import Section
 from hypersum.matrix.tile import encode
+from hypersum.plan import records
 from hypersum.plan.stored import Ref
 from hypersum.server import jobs
 from tests.analysis.stores import ipv4_cells
-from tests.support.analysis.fleet import DAY, Fleet, opened
+from tests.support.analysis.fleet import DAY, SCANNER, Fleet, opened
 from tests.support.kept.jobs import QUERY, node_with
 
 OTHER = "f" * 16
@@ -68,6 +70,37 @@ def test_a_job_beside_another_reader_s_waits_for_as_long_as_the_cluster_stands_b
         asyncio.run(scenario())
     finally:
         release.set()
+
+
+@pytest.mark.parametrize("why", ["steady", "crowded", "neither"])
+def test_a_job_that_gives_way_has_its_jobs_on_other_nodes_do_so(why):
+    routes, release, part = [], threading.Event(), SimpleNamespace(encoded=lambda: b"part", decoded=bytes)
+
+    async def exchange(_line, _method, route, _body):
+        routes.append(route)
+        yield records.encode((200, b""))
+
+    def run(job, site):
+        return site.ask("b", part) if job else release.wait(60)
+
+    async def scenario():
+        runner = jobs.Jobs(node := node_with(run))
+        vars(node.storage.follower).update(
+            layout=SimpleNamespace(members={"b": SimpleNamespace(endpoint="b")}),
+            down=(),
+            peers=SimpleNamespace(line=lambda *_, **__: nullcontext(), exchange=exchange),
+        )
+        other = asyncio.ensure_future(runner.run(OTHER if why == "crowded" else QUERY, b""))
+        await asyncio.sleep(0)
+        await runner.run(QUERY, b"lead", why == "steady")
+        release.set()
+        await other
+
+    try:
+        asyncio.run(scenario())
+    finally:
+        release.set()
+    assert [route.endswith("steady") for route in routes] == [why != "neither"]
 
 
 def test_a_scan_that_has_begun_looks_for_a_close_before_it_computes(monkeypatch):
@@ -143,3 +176,47 @@ def test_a_crowd_s_questions_have_different_leads_at_one_root(fleet, monkeypatch
 
     monkeypatch.setattr(Here, "is_crowded", True)
     assert len(set(map(leads, range(12)))) > 1
+
+
+def jobs_of(monkeypatch, question):
+    """Return a question's cells, the queues of its jobs' turns, and how often they looked for a close."""
+    queues, looks = [], []
+    monkeypatch.setattr(Here, "turn", lambda _, queue: nullcontext(queues.append(queue)))
+    monkeypatch.setattr(Here, "stand_back", lambda _: looks.append(None))
+    cells = sum(map(len, question.cells()))
+    return cells, Counter(queues), len(looks)
+
+
+@pytest.mark.parametrize("before", [400, 1900])
+def test_a_row_across_the_edge_of_a_tile_or_a_band_never_waits(monkeypatch, before):
+    others = ipv4_cells(np.arange(before) % 70, np.arange(before), 1), ipv4_cells(np.arange(100, 8000), 5, 1)
+    row = ipv4_cells(77, np.arange(300) << 12, 1)
+    (fleet := Fleet(16, 500)).publish(DAY, {0: [*others, row]})
+    cells, queues, looks = jobs_of(monkeypatch, opened(fleet, src=[SCANNER]))
+    assert (cells, queues["rows"], looks) == (300, 2, 0)
+    assert queues.keys() == {"root of rows", "lead of rows", "rows"}
+
+
+def test_a_row_that_fills_tiles_is_wide_in_every_role(monkeypatch):
+    row = ipv4_cells(77, np.arange(20_000) << 12, 1)
+    (fleet := Fleet(16, 500)).publish(DAY, {0: [ipv4_cells(np.arange(100, 8000), 5, 1), row]})
+    cells, queues, _ = jobs_of(monkeypatch, opened(fleet, src=[SCANNER]))
+    assert cells == 20_000 and queues["root"] == 1 and queues["lead"] >= 2 and queues["core"] >= 40
+    assert not queues["rows"]
+
+
+def test_a_lead_whose_holders_are_silent_for_the_moment_still_answers(fleet, monkeypatch):
+    def start(attempts, at, node, start=teams._Attempts._start):
+        is_scan = isinstance(attempts._errands[at].job, Scans)
+        fleet.dead = {node} - {attempts._site.me} if is_scan else set()
+        start(attempts, at, node)
+
+    monkeypatch.setattr(teams._Attempts, "_start", start)
+    assert sum(map(len, opened(fleet).cells())) == 8000
+
+
+def test_a_lone_reader_s_row_takes_only_links_that_are_kept_open(fleet):
+    for source in "0.0.20.0", "0.0.30.0":
+        assert sum(map(len, opened(fleet, src=[source]).cells())) == 1
+    relays = {next(iter(team)): team for team in fleet.teams}
+    assert fleet.links and all(to in relays if by == "n0" else to in relays[by] for by, to in fleet.links)

@@ -45,9 +45,9 @@ def test_a_row_is_answered_while_wide_scans_wait_for_a_round(monkeypatch):
     read, tile = threading.Event(), encode([])
     node = node_with(run_job, read_local=lambda _: read.set() or tile)
 
-    async def scan(jobs, lo, hi, is_of_many=False):
+    async def scan(jobs, lo, hi, is_wide=True):
         job = Scans(Recipe(Section.SRC4, Tally()), (Scan(((lo, hi),), ((Ref("a", (), 0, 0),),)),))
-        job = replace(job, is_of_many=is_of_many)
+        job = replace(job, is_wide=is_wide)
         return job.decoded(await jobs.run(QUERY, job.encoded())) == [Answer()]
 
     async def scenario():
@@ -56,10 +56,10 @@ def test_a_row_is_answered_while_wide_scans_wait_for_a_round(monkeypatch):
         read.clear()
         with node.storage.precedence.working():
             wide = asyncio.gather(*(scan(jobs, bytes([1, n]), b"\x02") for n in range(10)))
-            listed = asyncio.ensure_future(scan(jobs, ROW, after(ROW), is_of_many=True))
+            listed = asyncio.ensure_future(scan(jobs, ROW, after(ROW)))
             await asyncio.sleep(0.2)
             assert not read.is_set()
-            assert await scan(jobs, ROW, after(ROW))
+            assert await scan(jobs, ROW, after(ROW), is_wide=False)
         assert all(await wide) and await listed
 
     asyncio.run(scenario())

@@ -147,10 +147,15 @@ class _Site:
     def turn(self, queue: Queue) -> AbstractContextManager[None]:
         return self._jobs.queues[queue].taken(self.query, self._require_reader)
 
+    @property
+    def _gives_way(self) -> bool:
+        """Whether it waits from a close's first signs. Its jobs on other nodes then do so too."""
+        return self._is_steady or self.is_crowded
+
     def stand_back(self) -> None:
         """The coordinator's credit limits the wait: see `control/rounds/standing_back.py`."""
         follower = self._storage.follower
-        while self._jobs.is_closing() or (follower.stands_back and (self._is_steady or self.is_crowded)):
+        while self._jobs.is_closing() or (follower.stands_back and self._gives_way):
             self._require_reader()
             sleep(LOOK_S)
 
@@ -277,13 +282,14 @@ class _Site:
 
     def start(self, node: str, job: Runnable[T], core: int | None) -> Future[T | HypersumError]:
         async def post(body: bytes) -> T | HypersumError:
-            member = follower.layout.members.get(node)
+            member, is_steady = follower.layout.members.get(node), self._gives_way
             if node == self.me and (not member or member.cores == 1):
-                return result_of(job, await outcome(partial(self._jobs.run, self.query, body)))
+                return result_of(job, await outcome(partial(self._jobs.run, self.query, body, is_steady)))
             # A lead may not have heard yet that a node is back, which has had jobs from others.
             if not member or (node in follower.down and not self._forgets):
                 raise Unavailable(f"node {node} is down")
-            route = f"/peer/jobs/{self.query}" + f"?core={core}" * (core is not None)
+            options = [f"core={core}"] * (core is not None) + ["steady"] * is_steady
+            route = f"/peer/jobs/{self.query}?{'&'.join(options)}"
             async with follower.peers.line(member.endpoint, hasty=True) as line:
                 reply = follower.peers.exchange(line, "POST", route, body)
                 return result_of(job, b"".join([chunk async for chunk in reply]))

@@ -77,7 +77,7 @@ class ProcessLink(Peers):
 
     async def pass_on(self, request: web.Request, body: bytes) -> web.StreamResponse:
         """Relay the reply as it comes, so that the caller hears a stalled process's silence."""
-        url = request.rel_url.raw_path
+        url = request.rel_url.raw_path_qs
         headers = {name: request.headers[name] for name in PASSED_HEADERS if name in request.headers}
         if (certificate := certificate_of(request)) is not None:
             headers[CALLER_HEADER] = certificate.hex()

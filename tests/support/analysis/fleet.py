@@ -42,7 +42,8 @@ class Fleet(Memory):
             ):
                 summary = summarize_sum([self.blobs[int(t.ref.blob)] for t in own], own[0].lo, own[-1].hi)
                 page = Page(summary, own)
-                bands.append(pages.band_page(page, self._part(records.encode(page))))
+                part = self._part(records.encode(page))
+                bands.append(pages.band_page(page, replace(part, ref=replace(part.ref, holders=(team[-1],)))))
         return replace(whole, page=None, bands=tuple(bands), summary=whole.page)
 
     def live_teams(self):

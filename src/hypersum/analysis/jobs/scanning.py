@@ -47,7 +47,7 @@ class Scans(Job[list[Answer]], frozen=True):
     room: Annotated[int, Meta(ge=0, le=MAX_ROOM)] | None = (
         None  # For the answers. None takes one of any size.
     )
-    is_of_many: bool = False  # Its sweep reads more than a few rows, so even its narrow scans count as wide.
+    is_wide: bool = True  # As its sweep is.
 
     def run(self, site: JobSite) -> list[Answer]:
         answers, held = list[Answer](), 0
@@ -78,17 +78,17 @@ class Scans(Job[list[Answer]], frozen=True):
         return answers
 
     def _work_out(self, scan: Scan, site: JobSite) -> Answer:
-        """Narrow scans don't queue behind wide ones, and only those give way to uploads and rounds."""
+        """A small sweep's scans don't queue behind wide ones, and only those give way to a close."""
 
         def fetch(wanted: Sequence[Slice]) -> list[bytes]:
             slices = site.slices(wanted)
             site.stand_back()  # A close may have begun meanwhile.
             return slices
 
-        with site.turn("rows" if (is_narrow := not self.is_of_many and scan.is_narrow) else "core"):
-            if not is_narrow:
+        with site.turn("core" if self.is_wide else "rows"):
+            if self.is_wide:
                 site.pause()
-            return evaluate(self.recipe, scan, site.slices if is_narrow else fetch)
+            return evaluate(self.recipe, scan, fetch if self.is_wide else site.slices)
 
 
 def merged(recipe: Recipe, parts: Iterable[Found]) -> Iterator[Found]:

@@ -100,6 +100,10 @@ class Sharing:
         )
         return shares
 
+    def holders(self, scan: Scan) -> Nodes:
+        """Return those that are up of its first tile's, whatever else of it they lack."""
+        return self._holding(next(chain(*scan.layers)).holders)
+
     def _is_dense(self, run: Run) -> bool:
         return sum(scan.size for scan in run.scans) < self._dense_bytes * run.cells
 

@@ -6,6 +6,9 @@ tiles' holders. A folder runs the same code, as one team of one node.
 
 A reply has a bounded size, and names what it had no room for, which the reader then asks for. So no node
 keeps anything between requests: any can answer the next, and a reader that stops asking costs nothing more.
+
+A sweep is *small* or *wide* as a whole, in every role. A wide one gives way to a close, and a small one never
+does, nor queues behind one that does. A few rows are small until a lead finds that they fill a tile.
 """
 
 from collections import Counter
@@ -40,6 +43,7 @@ from hypersum.analysis.jobs.scanning import Scans, evaluate, merged
 from hypersum.analysis.jobs.sharing import Run, Sharing
 from hypersum.analysis.jobs.teams import Errand, run_errands
 from hypersum.analysis.shared.selection import Rollup
+from hypersum.errors import Wide
 from hypersum.forks import Lock
 from hypersum.matrix.add import sum_tiles
 from hypersum.matrix.keys import FIRST, LAST, is_narrow
@@ -95,6 +99,7 @@ class Sweep(Job[list[Item]], frozen=True):
     hi: bytes = LAST
     room: Annotated[int, Meta(ge=0, le=REPLY_BYTES)] | None = None  # If less than a whole reply.
     is_root: bool = True
+    fills_tiles: bool = False  # Its rows have been found to.
 
     def only(self, first: int, rest: Rest) -> "Sweep":
         """Return the sweep of a part of this one, which begins with layer `first`."""
@@ -104,10 +109,18 @@ class Sweep(Job[list[Item]], frozen=True):
 
     @property
     def is_small(self) -> bool:
-        spans = spans_within(self.recipe, self.lo, self.hi)
-        return len(spans) <= MAX_SPANS and all(is_narrow(*span) for span in spans)
+        spans = spans_within(self.recipe, FIRST, LAST)
+        return not self.fills_tiles and len(spans) <= MAX_SPANS and all(is_narrow(*span) for span in spans)
 
     def run(self, site: JobSite) -> list[Item]:
+        try:
+            return self._run(site)
+        except Wide:
+            if not self.is_root:
+                raise
+        return replace(self, fills_tiles=True)._run(site)
+
+    def _run(self, site: JobSite) -> list[Item]:
         if not (spans := spans_within(self.recipe, self.lo, self.hi)):
             return []
         # Roots wait for leads, so they can't share a queue. A few rows don't wait behind a whole day.
@@ -119,6 +132,9 @@ class Sweep(Job[list[Item]], frozen=True):
             if not is_small:
                 site.stand_back()
             layers, end = read_lists(site, self.recipe, self.layers, spans)
+            tiles = chain.from_iterable(chain(*layers))
+            if is_small and any(clip(spans, tile.lo, tile.hi) == ((tile.lo, tile.hi),) for tile in tiles):
+                raise Wide("the rows fill whole tiles")
             choices = [list(map(choice_of, layer)) for layer in self.layers]
             sums = [slice(at, at + 1) for at in range(len(layers))] if self.apart else [slice(None)]
             plans = (
@@ -140,7 +156,10 @@ class Sweep(Job[list[Item]], frozen=True):
     def _bands(self, site: JobSite, spans: Sequence[Span]) -> list[_Step]:
         """Cut at the bands of the period that has the most. Each goes to the team that wrote its tiles."""
         lists = max(chain(*self.layers), key=len, default=())
-        if len(lists) < 2 or len(teams := site.teams) < 2:
+        # A root could lead one band itself, but would first have to open links to a list's and a tile's
+        # holder, in turn. Their relay's are open. A crowd's roots soon have theirs, and spare the relay.
+        least = 1 if self.is_small and not site.is_crowded else 2
+        if len(lists) < least or len(teams := site.teams) < 2:
             return []
         # One relay can't lead a crowd's wide sweeps, so each question then has its own node in every team.
         # A second root picks the same ones, which work its answer out only once.
@@ -170,18 +189,20 @@ class Sweep(Job[list[Item]], frozen=True):
         """Each holder takes another job as it ends one. So a node that is slow or busy does less."""
         by = replace(self.recipe.filter, **{row_end(self.recipe.section): None})
         recipe, runs, errands = replace(self.recipe, filter=by), [step.plan for step in steps], []
-        reduction, is_of_many = recipe.reduction, not self.is_small
+        reduction, is_wide = recipe.reduction, not self.is_small
         for share in (shares := sharing.shares(runs)):
             scans = tuple(scan for at in share.places for scan in runs[at].scans)
             is_free = room >= REPLY_BYTES and len(scans) == 1
             # A run's bounded results take the room of one, but only once they have been merged.
             unmerged = (len(scans) - len(share.places)) * reduction.answer_bytes * reduction.is_bounded
             job_room = None if is_free else min(room * len(share.places) + unmerged, MAX_ROOM)
-            job = Scans(recipe, scans, job_room, is_of_many)
-            errands.append(Errand(job, share.nodes or [site.me], crc32(scans[0].spans[0][0]), share.among))
+            job = Scans(recipe, scans, job_room, is_wide)
+            # A node that is only slow for a moment must not fail the band, and so in the end the reader.
+            nodes = [*dict.fromkeys([*share.nodes, *sharing.holders(scans[0]), site.me])]
+            errands.append(Errand(job, nodes, crc32(scans[0].spans[0][0]), share.among))
         entries: list[list[Entry]] = [[] for _ in steps]
         asked = ((at, scan) for share in shares for at in share.places for scan in runs[at].scans)
-        answers = run_errands(site, errands, sharing.cores, is_wide=is_of_many)
+        answers = run_errands(site, errands, sharing.cores, is_wide=is_wide)
         for (at, scan), answer in zip(asked, chain(*answers), strict=True):
             layer = steps[at].layer
             if answer.cuts:
