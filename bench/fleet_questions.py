@@ -172,7 +172,7 @@ class Pool:
 class Fleet(Folder):
     """Without `costs`, it finds them: the CPU and the cells of each kind of scan."""
 
-    is_cluster = True
+    is_cluster, at_hand = True, ()
 
     def __init__(self, path: Path, workers: int, shrunk: int = 1, costs=None) -> None:
         super().__init__(path)

@@ -220,3 +220,12 @@ def test_a_lone_reader_s_row_takes_only_links_that_are_kept_open(fleet):
         assert sum(map(len, opened(fleet, src=[source]).cells())) == 1
     relays = {next(iter(team)): team for team in fleet.teams}
     assert fleet.links and all(to in relays if by == "n0" else to in relays[by] for by, to in fleet.links)
+
+
+def test_a_row_calls_no_node_that_has_missed_a_heartbeat(fleet):
+    row = opened(fleet, src=["0.0.20.0"])
+    list(row.cells())
+    fleet.quiet = {node for _, node in fleet.links}
+    fleet.links.clear()
+    assert sum(map(len, row.cells())) == 1
+    assert fleet.links and not fleet.quiet & {node for _, node in fleet.links}

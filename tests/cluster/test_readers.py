@@ -151,7 +151,7 @@ def test_without_room_only_a_stalled_reader_gives_up_its_place(monkeypatch, tmp_
 
         async def scan(request):
             try:
-                return await sender.answer(request, asyncio.sleep(0, answer))
+                return await sender.answer(request, asyncio.sleep(0, bytes(len(answer))))
             except Unavailable:
                 return web.Response(status=503)
 

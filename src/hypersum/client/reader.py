@@ -51,6 +51,7 @@ class Reader(Requester):
         super().__init__(client_file, token=token, patience_s=patience_s)
         # By day, a list that holds its last manifest with the digest.
         self._last_of = lru_cache(MANIFESTS_KEPT)(lambda _: list[tuple[bytes, Manifest]]())
+        self.at_hand: dict[bytes, bytes] = {}  # By digest, the summary that last came with a manifest.
         self._root = random.getrandbits(30)
         self._roots: api.Roots | None = None
         self._asking_since_s = self._answered_s = 0.0
@@ -81,6 +82,8 @@ class Reader(Requester):
         digest, manifest = next(iter(last := self._last_of(call.day)), (b"", None))
         found = self.call(replace(call, known=digest))
         self._roots = self._roots or found.roots
+        if found.summary:
+            self.at_hand = {records.digest(found.summary): found.summary}
         if not manifest or found.digest != digest:
             data = records.checked(found, found.manifest or self.part(found))
             last[:] = [(found.digest, manifest := records.decode_manifest(data, found.ref))]

@@ -1,28 +1,26 @@
 """The few nodes that take readers' jobs, and that keep their links to all teams open for them."""
 
 import asyncio
-from collections.abc import Awaitable
-from contextlib import suppress
 from functools import lru_cache
 
-from msgspec.structs import replace
-
-from hypersum.errors import HypersumError
 from hypersum.node.follower import Follower
-from hypersum.node.storage import Storage
 from hypersum.protocol import api
 from hypersum.protocol.messages import Ping
 from hypersum.protocol.placement import Layout
 
 ROOTS = 8  # About.
-MANIFEST_S = 1.0
 PING_S = 10.0  # Tunnels and firewalls are slow to wake a link that has been idle for half a minute.
 
-_working_teams = lru_cache(maxsize=1)(Layout.working_teams)
+_working_teams = lru_cache(maxsize=2)(Layout.working_teams)
 
 
 def working_teams(follower: Follower) -> list[dict[str, int]]:
     return _working_teams(follower.layout, follower.down | follower.slow)
+
+
+def prompt_teams(follower: Follower) -> list[dict[str, int]]:
+    """The same without the quiet nodes, which may be paused, unless that leaves none."""
+    return _working_teams(follower.layout, follower.asked_last) or working_teams(follower)
 
 
 def find_roots(follower: Follower) -> api.Roots:
@@ -34,15 +32,6 @@ def find_roots(follower: Follower) -> api.Roots:
     return api.Roots(tuple(addresses), sum(sum(team.values()) for team in working_teams(follower)))
 
 
-async def for_new_reader(storage: Storage, finding: Awaitable[api.Found], known: bytes) -> api.Found:
-    """Add the roots, and the manifest unless its digest is `known` or it can't be read at once."""
-    found = replace(await finding, roots=find_roots(storage.follower))
-    with suppress(HypersumError, TimeoutError):
-        async with asyncio.timeout(MANIFEST_S):
-            return found if found.digest == known else replace(found, manifest=await storage.part(found))
-    return found
-
-
 async def keep_links(follower: Follower) -> None:
     """A relay's links to its team carry heartbeats, so a question then wakes no link on its way down."""
     while True:
@@ -52,6 +41,6 @@ async def keep_links(follower: Follower) -> None:
             and follower.layout.has_relays
             and follower.me.address in find_roots(follower).addresses
         ):
-            relays = (follower.layout.members[next(iter(team))] for team in working_teams(follower))
+            relays = (follower.layout.members[next(iter(team))] for team in prompt_teams(follower))
             pings = (follower.peers.call(relay.endpoint, Ping(padding=b"")) for relay in relays)
             await asyncio.gather(*pings, return_exceptions=True)

@@ -269,6 +269,14 @@ class Manifest(Struct, frozen=True):
         return replace(self, signed_off=tuple(sorted({*self.signed_off, *taps})), unsigned_taps=unsigned)
 
 
+class Opening(Struct, frozen=True):
+    """The records that a snapshot's readers ask for first, as they are stored."""
+
+    digest: bytes = b""  # Of the manifest.
+    manifest: bytes = b""
+    summary: bytes = b""  # Of the whole day, if it is at hand.
+
+
 class DayInfo(Struct, frozen=True):
     """A day's newest publication."""
 

@@ -56,6 +56,10 @@ class JobSite(Protocol):
         """The cores of the nodes that are up and do bulk work. A team's first keeps links to its others."""
 
     @property
+    def prompt_teams(self) -> list[dict[str, int]]:
+        """The same without those that missed a heartbeat, for which a small question shouldn't wait."""
+
+    @property
     def is_crowded(self) -> bool:
         """Whether other readers have jobs on this node too."""
 

@@ -15,7 +15,7 @@ from typing import Any, BinaryIO, TypeVar, get_args
 
 from hypersum.errors import Corrupt, DiskFull, HypersumError, NotFound, Unavailable
 from hypersum.node.precedence import MAX_REST_S
-from hypersum.node.roots import working_teams
+from hypersum.node.roots import prompt_teams, working_teams
 from hypersum.node.storage import SLOW_READ_S, stretches
 from hypersum.node.transport import first_answer, outcome
 from hypersum.plan import records
@@ -139,6 +139,10 @@ class _Site:
     @property
     def teams(self) -> list[dict[str, int]]:
         return working_teams(self._storage.follower)
+
+    @property
+    def prompt_teams(self) -> list[dict[str, int]]:
+        return prompt_teams(self._storage.follower)
 
     @property
     def is_crowded(self) -> bool:

@@ -52,6 +52,7 @@ LARGE_TILE_BYTES = 2**24  # A slice takes twice its size to verify, so larger ti
 class _Reply:
     request: web.Request
     answer_bytes: int = 0  # Of a job, which has no blob to be read from.
+    answer_id: int = 0  # Replies that send the same object hold its bytes only once.
     spooled: bool = False  # That is in a file, and not in memory.
     blocked_s: float = inf  # Since when it has waited for its reader.
 
@@ -152,12 +153,21 @@ class Replies:
                 await response.write(PAD)
         finally:
             task.cancel()
-        answer = task.result()
+        sending = self.send(request, response, task.result())
         del task
-        if (size := len(answer)) <= WRITE_BYTES and not response.prepared:
-            return unpooled_if_large(request, web.Response(body=answer, content_type=content_type))
+        return await sending
+
+    async def send(
+        self, request: web.Request, response: web.StreamResponse, answer: bytes
+    ) -> web.StreamResponse:
+        """Send bytes that are in memory, which many readers may share."""
+        size = len(answer)
+        if not response.prepared:
+            if size <= WRITE_BYTES:
+                return unpooled_if_large(request, web.Response(body=answer, headers=response.headers))
+            response.content_length = size
         with ExitStack() as stack:
-            reply = _Reply(request, answer_bytes=size)
+            reply = _Reply(request, answer_bytes=size, answer_id=id(answer))
             # What is left of a full disk is for publication.
             reply.spooled = bool(self._rivals(reply)) and self._storage.room()[1] >= 0
             stack.enter_context(self._place(reply))
@@ -201,7 +211,8 @@ class Replies:
         if not reply.answer_bytes:
             return []
         alike = [other for other in self._under_way if other.answer_bytes and other.spooled == reply.spooled]
-        total = sum(one.answer_bytes for one in (reply, *alike))
+        held = {id(one) if one.spooled else one.answer_id: one.answer_bytes for one in (reply, *alike)}
+        total = sum(held.values())
         return alike if total > (SPOOLED_BYTES if reply.spooled else HELD_BYTES) else []
 
     @contextmanager

@@ -24,6 +24,7 @@ from hypersum.plan.day import Snapshot
 from hypersum.plan.manifest import (
     SHORT_TOP,
     Manifest,
+    Opening,
     Page,
     Part,
     Period,
@@ -92,6 +93,7 @@ class Round:
         self.bands: list[BandResult] = []
         self.listed: Sequence[Receipt] = ()  # The last receipts of its snapshot, as far as it wrote them.
         self._summaries: list[bytes] = []  # They go in front of the manifest, which saves a wait for copies.
+        self.opening = Opening()  # Of what `write` has stored.
         self._timeline: dict[str, float] = {}
         self.is_led = asyncio.Event()  # Every lead has had time to be called.
         self._clock = asyncio.get_running_loop().time
@@ -234,6 +236,8 @@ class Round:
         data = records.pack(BandSummary(summary))
         ref = Ref(self.manifest_blob, (), sum(map(len, self._summaries)), len(data))
         self._summaries.append(data)
+        if period == WHOLE_DAY:
+            self.opening = Opening(summary=data)
         pages, part = tuple(band.stored[period] for band in bands), Part(ref, records.digest(data))
         return Period(summary.packets, summary.cells, summary.unaddressed, bands=pages, summary=part)
 
@@ -274,9 +278,9 @@ class Round:
             drops=dict(contents.coverage.remarks.drops) if contents.coverage else {},
             merged=dict(contents.coverage.remarks.merged) if contents.coverage else {},
         )
-        *_, root = await save_parts(
-            self.site, self.manifest_blob, [*self._summaries, records.encode_manifest(manifest)]
-        )
+        encoded = records.encode_manifest(manifest)
+        *_, root = await save_parts(self.site, self.manifest_blob, [*self._summaries, encoded])
+        self.opening = Opening(root.digest, encoded, self.opening.summary)
         manifest = records.placed(manifest, root.ref)
         packets = sum(sum(tap.packets) for tap in contents.taps.values())
         pointer = Snapshot(

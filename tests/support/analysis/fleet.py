@@ -29,6 +29,7 @@ class Fleet(Memory):
     def __init__(self, nodes, tile_cells):
         super().__init__(tile_cells)
         self.teams = [dict.fromkeys(team, 1) for team in teams_of([f"n{n}" for n in range(nodes)], 4)]
+        self.at_hand, self.quiet = {}, set()
         self.links, self.reader, self.dead = set(), Counter(), set()
 
     def _period(self, inputs):
@@ -70,6 +71,7 @@ class Fleet(Memory):
 
         site = Here(self, self.teams)
         site.me, site.node_of, site.start = node, str, start
+        site.prompt_teams = [{own: 1 for own in team if own not in self.quiet} for team in self.teams]
         return run_job(job, site)
 
 

@@ -140,8 +140,9 @@ class Sweep(Job[list[Item]], frozen=True):
             plans = (
                 plan_scans(layers[own], self.recipe, clip(spans, FIRST, end), choices[own]) for own in sums
             )
-            cores = {node: count for team in site.teams for node, count in team.items()}
-            team = next((team for team in site.teams if site.me in team), {})
+            teams = self._teams(site)
+            cores = {node: count for team in teams for node, count in team.items()}
+            team = next((team for team in teams if site.me in team), {})
             sharing = Sharing(site.node_of, cores, team, is_costly=self.recipe.keeps_links_whole)
             with nullcontext() if is_small else _planning:
                 if not is_small:
@@ -153,13 +154,16 @@ class Sweep(Job[list[Item]], frozen=True):
             found = self._collect(steps, partial(self._scan, site, sharing), are_rows=are_rows)
             return found + [Item(0, later)] * (end < spans[-1][1])
 
+    def _teams(self, site: JobSite) -> list[dict[str, int]]:
+        return site.prompt_teams if self.is_small else site.teams
+
     def _bands(self, site: JobSite, spans: Sequence[Span]) -> list[_Step]:
         """Cut at the bands of the period that has the most. Each goes to the team that wrote its tiles."""
         lists = max(chain(*self.layers), key=len, default=())
         # A root could lead one band itself, but would first have to open links to a list's and a tile's
         # holder, in turn. Their relay's are open. A crowd's roots soon have theirs, and spare the relay.
         least = 1 if self.is_small and not site.is_crowded else 2
-        if len(lists) < least or len(teams := site.teams) < 2:
+        if len(lists) < least or len(teams := self._teams(site)) < 2:
             return []
         # One relay can't lead a crowd's wide sweeps, so each question then has its own node in every team.
         # A second root picks the same ones, which work its answer out only once.

@@ -85,7 +85,12 @@ def core_count(source: Source) -> int:
 
 def read_parts(source: Source, parts: Sequence[Part]) -> list[bytes]:
     """A cluster's come through the reader's root, which needs no roster and no further link."""
-    return ask(source, ReadParts(tuple(parts))) if is_cluster(source) else list(map(source.part, parts))
+    if not is_cluster(source):
+        return list(map(source.part, parts))
+    found = dict(source.at_hand)
+    if missing := tuple(part for part in parts if part.digest not in found):
+        found.update(zip((part.digest for part in missing), ask(source, ReadParts(missing)), strict=True))
+    return [found[part.digest] for part in parts]
 
 
 class Here:
@@ -98,7 +103,7 @@ class Here:
     ) -> None:
         self._source, self._spill, self._closed, self._pool = source, Spill(), False, pool
         per_process(self, type(self)._free_cores)
-        self.teams = teams or [{self.me: LOCAL_WORKERS}]
+        self.teams = self.prompt_teams = teams or [{self.me: LOCAL_WORKERS}]
         self.cores = {node: cores for team in self.teams for node, cores in team.items()}
 
     def _free_cores(self) -> None:

@@ -13,6 +13,7 @@ from http.client import HTTPException, HTTPResponse, HTTPSConnection, Incomplete
 from typing import Any
 
 import msgspec
+import zstandard
 
 from hypersum.client.net.link import Link
 from hypersum.client.net.proxies import Proxies
@@ -73,8 +74,10 @@ def check(response: HTTPResponse) -> None:
 
 def read_body(response: HTTPResponse) -> Iterator[bytes]:
     """Yield the body as it arrives."""
+    is_packed = response.getheader("Content-Encoding") == "zstd"
+    unpack = zstandard.ZstdDecompressor().decompressobj().decompress if is_packed else bytes
     while chunk := response.read1(READ_BYTES):
-        yield chunk
+        yield unpack(chunk)
     # http.client reports a missing chunk, but not a body shorter than its Content-Length.
     if response.length:
         raise IncompleteRead(b"", response.length)
@@ -90,7 +93,7 @@ class Transport:
         if not re.fullmatch(r"[!-~]+", config.token):
             raise Denied("the token is malformed: give it as `hypersum token create` printed it")
         self.cluster = config.ca_certificate  # No two clusters have the same.
-        self.headers = {"Authorization": f"Bearer {limited_form(config.token)}"}
+        self.headers = {"Authorization": f"Bearer {limited_form(config.token)}", "Accept-Encoding": "zstd"}
         self._admin_headers = {"Authorization": f"Bearer {config.token}"}
         self._proxies = Proxies(config.proxy) if config.proxy else None
         await_this_thread()

@@ -17,7 +17,7 @@ from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.plan.columns import Columns
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
-from hypersum.plan.manifest import DayInfo
+from hypersum.plan.manifest import DayInfo, Opening
 from hypersum.plan.receipt import Receipt
 from hypersum.protocol import api
 from hypersum.protocol.listing import Listed
@@ -158,6 +158,8 @@ class Days:
         silences = {tap: s for tap, s in allowed_silences(day, self._state.taps).items() if s}
         writers = {tap: n for tap, n in sorted((day.writers | self._state.writers).items()) if n > 1}
         ref, digest, doubtful = found.manifest.ref, found.manifest.digest, self._doubts.covers(day)
+        written = () if call.known in (None, digest) else self._rounds.runner.openings
+        opening = next((one for one in written if one.digest == digest), Opening())
         return api.Found(
             ref,
             digest,
@@ -170,6 +172,8 @@ class Days:
             table=found.table,
             life=day.deleted,
             silent=found.silent,
+            manifest=opening.manifest,
+            summary=opening.summary,
         )
 
     async def list_receipts(self, call: api.ListReceipts) -> list[Listed]:

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
@@ -34,7 +34,7 @@ from hypersum.plan.bands import Band, Worker
 from hypersum.plan.compaction import Compaction
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.first_close import FirstClose, slowest
-from hypersum.plan.manifest import Part, Table
+from hypersum.plan.manifest import Opening, Part, Table
 from hypersum.plan.receipt import Receipt
 from hypersum.plan.retraction import as_listed
 from hypersum.plan.schedule import InputLost
@@ -56,6 +56,7 @@ log = logging.getLogger(__name__)
 TRIES_AT_ONCE = 4  # After a band fails. Each keeps the pieces that were counted again.
 LEAD_TRIES = 4
 CACHED_DAYS = 4
+OPENINGS_KEPT = 8  # Of the last rounds.
 SHOWN_S = 2.0  # Copies that were shown as a round began needn't be shown again, if it ends this soon.
 EARLY_S = 2.0  # From the start of an early round, which then stops waiting for a request.
 
@@ -132,6 +133,7 @@ class Runner:
         self.is_matrix_lost: Callable[[str], bool] = lambda _: False  # By audits since a node came or went.
         self._turn, self._steps = asyncio.Lock(), Steps(index)
         self._contents: dict[str, tuple[Part, Contents]] = {}
+        self.openings = deque[Opening](maxlen=OPENINGS_KEPT)  # Their readers then wait for no holder.
         self._stand_ins: dict[str, StandIns] = {}  # By round.
 
     async def find_stand_ins(self, call: FindStandIns) -> list[Ref | None]:
@@ -266,6 +268,7 @@ class Runner:
         )
         both: list[Awaitable[Any]] = [writing, show()]
         (pointer, written), _ = await all_of(both)
+        self.openings.append(round_.opening)
         refs = (part.ref for part in (pointer.manifest, *written.parts()))
         holders = {ref.holders for ref in refs if owner_of(ref.blob) == round_.id}
         weak = not state.layout.were_solid(holders.union(*(band.holders for band in round_.bands)), layout)

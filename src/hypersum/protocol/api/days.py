@@ -67,6 +67,7 @@ class Found(Part, frozen=True):
     table: Table | None = None
     life: int = 0  # As in `DayStatus`.
     silent: tuple[str, ...] = ()  # As in `Snapshot`.
+    summary: bytes = b""  # The whole day's, with a manifest that the coordinator has just written.
 
 
 class Goal(Struct, frozen=True):

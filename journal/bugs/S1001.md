@@ -1,0 +1,1 @@
+# S1001: a crowd of readers collapses the control nodes
