@@ -35,6 +35,7 @@ class Disk:
     def __init__(self, node, judge):
         self.node, self.judge = node, judge
         self.blobs, self.unsynced, self.label = {}, set(), None
+        self.quarantine = set()  # Only the names.
         self.word = _Word()  # Whoever puts in a disk, or empties one, gives the operator's word.
         judge.copies.disks[node] = self
 
@@ -55,7 +56,7 @@ class Disk:
 
     def empty(self):
         self.swap({})
-        self.label, self.word = None, _Word()
+        self.label, self.word, self.quarantine = None, _Word(), set()
 
     def rot(self):
         self.judge.copies.taken(self.node, list(filter(self.has_sound, self.blobs)))
@@ -157,7 +158,11 @@ class MemoryBlobs(Blobs):
     def _remove(self, name, destination):
         disk = self.root
         if disk.blobs.pop(name, None):
+            disk.quarantine.update([name] if destination else ())
             disk.judge.copies.taken(disk.node, [name]) if destination else disk.judge.deleted(disk.node, name)
+
+    def quarantined_in(self, folder):
+        return sorted(name for name in self.root.quarantine if folder_of(name) == folder)
 
     def evict(self, name):
         pass

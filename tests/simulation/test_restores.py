@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 from contextlib import suppress
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
@@ -165,14 +166,24 @@ def test_a_restore_waits_for_no_node_that_is_gone_because_of_blobs_that_were_let
     simulate(scenario(), 0)
 
 
+@pytest.mark.parametrize("is_told", [False, True])
 @pytest.mark.parametrize("emptied", [False, True])
-def test_a_restore_waits_for_the_last_holder_when_two_disks_are_spoiled(emptied):
+def test_a_restore_waits_for_the_last_holder_when_two_disks_are_spoiled(emptied, is_told):
     async def scenario():
-        cluster = await published_without_captures("abcabc")
+        await publish(cluster := await started("abcabc"), FILES[:1], DAY)
+        heartbeats = cluster.host(await cluster.coordinator()).node.election.coordinator.heartbeats
+        if not is_told:  # No heartbeat tells the nodes of the journal's last batch.
+            heartbeats._journal = SimpleNamespace(written=heartbeats._journal.written)
+        await cluster.ask(api.Delete(DAY, captures_only=True))
         await cluster.lose_the_catalog({})
         spared = cluster.judge.copies.spared
-        holders = spared[[blob for blob in spared if blob.startswith(JOURNAL)][-1]]
-        last, *spoiled = (cluster.members[int(node)] for node in sorted(holders, reverse=True))
+        *earlier, end = (blob for blob in spared if blob.startswith(JOURNAL))
+        last, *spoiled = (cluster.members[int(node)] for node in sorted(spared[end], reverse=True))
+        if not is_told:  # Nor does a gap before it show that something is missing.
+            other = next(member for member in cluster.members if member.id not in spared[end])
+            cluster.disks[other].blobs |= {
+                b: own for b, own in cluster.disks[last].blobs.items() if b in earlier
+            }
         for member in last, *spoiled:
             cluster.host(member).kill(silent=False)
         for member in spoiled:

@@ -14,7 +14,7 @@ from hypersum.node.relay import DECODED_A_TURN, ask_each
 from hypersum.plan import records
 from hypersum.protocol.api import Call
 from hypersum.protocol.messages import HasBlobs, Inventory, ListFolders
-from hypersum.protocol.repairs import Survey, Vouch
+from hypersum.protocol.repairs import ListQuarantine, Survey, Vouch
 from hypersum.store.pacing import paced
 
 T = TypeVar("T")
@@ -22,7 +22,7 @@ log = logging.getLogger(__name__)
 
 # Any node may ask these. Another call inside a `Vouch` would get round `server/rights.py`.
 _QUESTIONS: dict[str, type[Call[Any]]] = {
-    kind.route(): kind for kind in (Survey, HasBlobs, Inventory, ListFolders)
+    kind.route(): kind for kind in (Survey, HasBlobs, Inventory, ListFolders, ListQuarantine)
 }
 
 

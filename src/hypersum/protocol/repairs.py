@@ -24,6 +24,12 @@ class ListSections(Call[list[str]], frozen=True):
         return sorted(name for name in set(sections) if not any(lo <= name <= hi for lo, hi in self.skipped))
 
 
+class ListQuarantine(Call[list[str]], frozen=True):
+    """Return the names of a folder's blobs that have failed their checksums on this node."""
+
+    folder: str
+
+
 class Stock(Struct, frozen=True, gc=False):
     sizes: dict[str, int]  # By blob. One that can't be read has 0.
     verified: frozenset[str] = frozenset()  # Those that a `Want` has lately had read or written whole.

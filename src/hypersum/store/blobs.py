@@ -289,6 +289,10 @@ class Blobs:
                     found[path] = path.stat()
         return found
 
+    def quarantined_in(self, folder: str) -> list[str]:
+        names = (path.name.replace("_", "/", 1) for path in self._quarantined())
+        return sorted(name for name in names if NAME.fullmatch(name) and name.startswith(f"{folder}/"))
+
     def empty_quarantine(self, before_s: float) -> None:
         """Release those from before a time, and those that a new copy has replaced and that count twice."""
         for path, status in self._quarantined().items():

@@ -37,11 +37,13 @@ from hypersum.control.state.term import Term
 from hypersum.control.state.unexplained_blobs import unexplained_entries
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.node.joining import ASKS_A_SECOND
+from hypersum.node.vouching import ask_holders
 from hypersum.periods import ranges_text
 from hypersum.plan import records
 from hypersum.plan.changes import in_turn
 from hypersum.protocol import api
 from hypersum.protocol.messages import Echo
+from hypersum.protocol.repairs import ListQuarantine
 from hypersum.protocol.view import Grant
 from hypersum.protocol.witness import Lineage, Witness, witness_of
 from hypersum.store import layout
@@ -164,6 +166,13 @@ async def _survey(term: Term, call: api.Restore, backup: Sequence[Layer], journa
     # One that can't give a blob which is newer than all the others is no better than an absent one.
     unread = (ref for blob, ref in listing.found.items() if blob not in journal.read)
     mute = {node for ref in unread if witness_of(ref.blob).commit > reached for node in ref.holders}
+    spoiled = await ask_holders(term.follower, dict.fromkeys(state.members, ListQuarantine(JOURNAL)))
+    mute |= listing.answered - spoiled.keys()
+    mute |= {
+        node
+        for node, own in spoiled.items()
+        if any(witness_of(blob).commit > reached for blob in own if blob not in journal.read)
+    }
     recorded = {m.id: m for kind in (OLD + MEMBERS, MEMBERS) for m in under(entries, kind, api.Member)}
     answered = (listing.answered & folders.answered) - mute
     if not (gap or old or found[0].is_present):
