@@ -39,6 +39,18 @@ def test_signs_leave_enough_for_a_publication_that_somebody_awaits():
         assert all(answers[4 * start_s : 4 * (start_s + 14)])
 
 
+@pytest.mark.parametrize("close_s", [4, 8, 12])
+def test_each_of_many_closes_finds_credit_and_other_work_keeps_a_fifth(close_s):
+    now_s, sign_s, answers = 0, 0, []
+    with patch.object(standing_back, "monotonic", lambda: now_s):
+        rule = standing_back.StandingBack()
+        while (now_s := now_s + 0.25) < 1000:
+            sign_s = now_s if now_s % (close_s + 5.5) < close_s else sign_s
+            answers.append(rule.holds(sign_s, is_awaited=False))
+            assert answers[-1] or sign_s < now_s
+    assert sum(answers) / len(answers) < 0.8
+
+
 @pytest.mark.parametrize(
     ("request_", "moves_meanwhile"),
     [

@@ -12,9 +12,8 @@ from msgspec.structs import replace
 
 from hypersum.capture import loaded
 from hypersum.control.coordinator import Coordinator
-from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.rounds.tabler import GATHER_S
-from hypersum.control.state.leases import BACKLOG_LEASES
+from hypersum.control.state.leases import BACKLOG_LEASES, Leases
 from hypersum.errors import Busy
 from hypersum.plan.admission import Offer
 from hypersum.plan.receipt import VOID
@@ -203,7 +202,7 @@ def test_recipes_are_made_ahead_only_outside_a_backlog(backlog):
 @pytest.mark.parametrize("lags", [False, True])
 def test_a_table_that_lags_in_a_backlog_stands_back_for_no_upload(lags):
     async def scenario():
-        with in_backlog(), patch.object(Rounds, "sign_s", float("inf")):
+        with in_backlog(), patch.object(Leases, "has_large_file", True):
             cluster = await with_one_file()
             await asyncio.sleep(GATHER_S / 2)
             assert cluster.judge.day(DAY).newest.is_whole == lags

@@ -11,6 +11,7 @@ from unittest.mock import PropertyMock, patch
 import pytest
 
 from hypersum.capture.census import ONLY_PACKETS, ONLY_TABLE
+from hypersum.control.nodes.heartbeat import HEARTBEAT_S
 from hypersum.control.rounds.backlog import TAIL_S
 from hypersum.control.rounds.runner import Runner
 from hypersum.control.rounds.scheduler import Rounds
@@ -23,6 +24,7 @@ from hypersum.node.recounting import NodePieces
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Hold
+from hypersum.protocol.uploads import OpenUpload
 from hypersum.work import adding
 from hypersum.work.indexes import Indexes
 from hypersum.work.round import Round
@@ -32,6 +34,8 @@ from tests.simulation.live import Followed
 from tests.simulation.loop import DAY, simulate
 from tests.simulation.whole_nodes import Cluster
 from tests.support.simulation.tables import failing_steps, published, recounts
+
+LARGE = OpenUpload("tap", (4,))
 
 
 async def appended(tmp_path):
@@ -393,15 +397,52 @@ def test_the_table_goes_on_beside_a_backlogs_last_files_but_not_beside_later_one
     async def scenario():
         cluster = await filling()
         term = cluster.host(await cluster.coordinator()).node.election.coordinator.term
-        with patch.object(type(term.leases), "has_large_file", is_sending := PropertyMock(return_value=True)):
-            with endless("backlog"):
-                await asyncio.sleep(1)
-            await asyncio.sleep(10)
-            assert not term.table_waits()
-            is_sending.return_value = False
+        term.leases.renew(last := term.leases.begin(LARGE), LARGE)
+        for _ in range(24):
+            term.leases.renew(last, LARGE)
+            term.saturation.note([1], asyncio.get_running_loop().time())
             await asyncio.sleep(0.5)
-            is_sending.return_value = True
-            assert term.table_waits()
+        for _ in range(10):
+            term.leases.renew(last, LARGE)
+            await asyncio.sleep(1)
+            assert not term.table_waits() and not term.state.stands_back
+        term.leases.end(last)
+        await asyncio.sleep(0.001)
+        term.leases.renew(term.leases.begin(LARGE), LARGE)
+        assert term.table_waits()
+
+    simulate(scenario(), 0)
+
+
+def test_a_close_straight_after_a_backlog_is_not_taken_for_it_though_its_senders_queue_too():
+    async def scenario():
+        cluster = await filling()
+        term = cluster.host(await cluster.coordinator()).node.election.coordinator.term
+        for beats in 60, 16:
+            upload = term.leases.begin(LARGE)
+            for _ in range(beats):
+                term.leases.renew(upload, LARGE)
+                term.saturation.note([1], asyncio.get_running_loop().time())
+                await asyncio.sleep(0.5)
+                assert beats == 60 or (term.table_waits() and term.state.stands_back)
+            assert term.table_waits() == term.state.stands_back == (beats == 16)
+            term.leases.end(upload)
+
+    simulate(scenario(), 0)
+
+
+def test_every_node_hears_of_a_close_at_once_though_a_published_day_lacks_its_table():
+    async def scenario():
+        with patch.object(Step, "run", lambda _: asyncio.Event().wait()):
+            cluster = await published()
+            await asyncio.sleep(40)
+            coordinator = cluster.host(await cluster.coordinator()).node.election.coordinator
+            followers = [cluster.host(member).node.follower for member in cluster.members]
+            await coordinator.heartbeats.fresh()
+            assert not any(one.table_waits or one.stands_back for one in followers)
+            coordinator.term.leases.renew(coordinator.term.leases.begin(LARGE), LARGE)
+            await asyncio.sleep(HEARTBEAT_S / 2)
+            assert all(one.table_waits and one.stands_back for one in followers)
 
     simulate(scenario(), 0)
 

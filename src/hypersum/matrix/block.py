@@ -24,6 +24,7 @@ from hypersum.matrix import row_block
 from hypersum.matrix.cells import Cells, Records, Stop, check_sums
 from hypersum.matrix.frames import zstd
 from hypersum.matrix.keys import Section
+from hypersum.matrix.pausing import pause
 from hypersum.matrix.sieve import Sieve
 from hypersum.matrix.table import COLUMNS, stamp_of
 from hypersum.native import _loops
@@ -139,6 +140,7 @@ class Addends:
         return blocks, _key(self.section, plan["first"][len(blocks)].tobytes()) if more else None
 
     def _add(self, lo: bytes, hi: bytes, out: Cells, plan: Records, room: Room, outline: Records) -> int:
+        pause()
         section, words = self.section, self.section.words
         streams = [own for block, own in zip(self._blocks, self._streams, strict=True) if block.last >= lo]
         windows, spare = (Cells.allocate(section, self._step_cells) for _ in range(2))

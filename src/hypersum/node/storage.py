@@ -19,6 +19,7 @@ from xxhash import xxh3_64_intdigest
 from hypersum.errors import Corrupt, DiskFull, NotFound, Unavailable
 from hypersum.node.fetching import Fetcher, receive
 from hypersum.node.follower import Follower
+from hypersum.node.lanes import Lane
 from hypersum.node.precedence import POLL_S, Precedence
 from hypersum.node.sending import Copier
 from hypersum.node.transport import first_answer
@@ -109,8 +110,14 @@ class Storage:
             Copier(follower.peers, lambda: self.precedence.is_held or follower.stands_back),
             Fetcher(blobs, follower),
         )
-        self.cores = ThreadPoolExecutor(follower.me.cores, "compute")
-        self._computing = asyncio.Semaphore(follower.me.cores)
+        self._computing, self._computations = asyncio.Semaphore(follower.me.cores), 0
+        self.use_cores(follower.me.cores)
+
+    def use_cores(self, cores: int) -> None:
+        """The table and the indexes stand still for a close, and while this process computes for a round."""
+        self._cores = ThreadPoolExecutor(cores, "compute")
+        self.table_lane = Lane(cores, lambda: self._computations > 0 or self.follower.table_waits)
+        self.index_lane = Lane(1, lambda: self._computations > 0 or self.follower.stands_back)
 
     @cached_property
     def volume(self) -> str:
@@ -193,14 +200,21 @@ class Storage:
         )
 
     async def compute(self, function: Callable[[], T]) -> T:
-        """Beside a round's tasks, a walk took five times as long. So they queue here, and give way to it.
+        self._computations += 1
+        try:
+            async with self._computing:
+                await self.after_walks()
+                return await asyncio.wrap_future(self._cores.submit(function))
+        finally:
+            self._computations -= 1
+
+    async def after_walks(self) -> None:
+        """Beside a round's tasks, a walk took five times as long. So they give way to it.
 
         In a backlog there is always a walk, and no file gains by a quick one.
         """
-        async with self._computing:
-            if not ((beat := self.follower.heartbeat) and beat.strained):
-                await self.precedence.after_walks()
-            return await asyncio.wrap_future(self.cores.submit(function))
+        if not ((beat := self.follower.heartbeat) and beat.strained):
+            await self.precedence.after_walks()
 
     async def give_way(self) -> None:
         """Wait until the adding of a table may go on. A close's round may come before any heartbeat."""

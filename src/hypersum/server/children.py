@@ -100,7 +100,8 @@ async def _serve(node: Node, front: ProcessLink, child: Child, children: Sequenc
     """Turn this process's copy of the node into a child."""
     loop = asyncio.get_running_loop()
     loop.set_default_executor(ThreadPoolExecutor(DISK_THREADS, "disk"))
-    node.me, node.storage.cores = replace(node.me, cores=1), ThreadPoolExecutor(1, "compute")
+    node.me = replace(node.me, cores=1)
+    node.storage.use_cores(1)
     node.counting.use_cores(1)
     assert isinstance(node.follower, LinkedFollower) and isinstance(node.blobs, SharedBlobs)
     node.follower.front = front

@@ -113,8 +113,12 @@ class Heartbeats:
     async def fresh(self) -> None:
         """Return after a beat that began after this call: live nodes have then heard and reported."""
         wanted = self._begun + 1
-        self._hurry.set()
+        self.hurry()
         await self.reach(wanted)
+
+    def hurry(self) -> None:
+        """Begin the next beat as soon as possible."""
+        self._hurry.set()
 
     async def tell_all(self) -> None:
         """Return once every node has the present tokens, or can't be sure that it has."""

@@ -14,15 +14,17 @@ TAIL_S = 60.0
 
 class Backlog:
     def __init__(self, term: Term) -> None:
-        self._term, self._seen_s, self._has_paused = term, -inf, True
+        self._term, self._seen_s = term, -inf
+        self._own_s = -inf  # The large uploads that were under way at this time were a backlog's.
 
     def watch(self) -> None:
         """Call it several times a second."""
         term, now_s = self._term, monotonic()
         if term.leases.backlog or term.saturation.has_lasted(LEAST_S, now_s):
-            self._seen_s, self._has_paused = now_s, False
-        elif not term.leases.has_large_file:
-            self._has_paused = True
+            self._seen_s = now_s
+        # The nodes' reports of queues outlast a backlog by seconds, and a close makes queues too.
+        if term.leases.backlog or term.saturation.has_lasted(LEAST_S, now_s, term.leases.large_began_s):
+            self._own_s = now_s
 
     @property
     def is_recent(self) -> bool:
@@ -31,7 +33,7 @@ class Backlog:
     @property
     def goes_on(self) -> bool:
         """Whether the large uploads that are under way are still its own, and so no sign of a close."""
-        return self.is_recent and not self._has_paused
+        return self.is_recent and self._term.leases.large_began_s <= self._own_s
 
     def allows_merging(self, had: int, new: int) -> bool:
         """Whether a background round that adds `new` receipts to those it `had` may merge and move tiles.

@@ -58,6 +58,7 @@ class Rounds:
     def __init__(self, term: Term, index: DayIndex, pieces: Pieces) -> None:
         self.wake = asyncio.Event()
         self.swapped = asyncio.Event()  # Set and cleared at once, whenever a pointer has been swapped.
+        self.stirred = asyncio.Event()  # By what may be the first sign of a close.
         self._term, self._state, self._index = term, term.state, index
         self._failures = defaultdict[str, Failure](Failure)
         self.runner = Runner(term, index, pieces, self._failures)
@@ -72,7 +73,7 @@ class Rounds:
         self._due_s: dict[str, float] = {}  # When each day's next background round may start.
         self._signed_s: dict[str, float] = {}  # Of each day's latest sign-off, while that counts.
         self._standing_back = StandingBack()
-        term.hold = self._hold
+        term.hold, term.leases.on_large = self._hold, self.stirred.set
 
     @property
     def closing(self) -> bool:
@@ -89,14 +90,12 @@ class Rounds:
 
     @property
     def sign_s(self) -> float:
-        """When a close last seemed to be under way."""
-        file_s = monotonic() if self._term.leases.has_large_file else self._term.leases.large_ended_s
-        return max(file_s, self.signed_s)
-
-    @property
-    def signed_s(self) -> float:
-        """The same, by only sign-offs and publications."""
-        return max((self._answered_s, *self._signed_s.values()))
+        """When a close last seemed to be under way. A backlog's uploads are no sign of one."""
+        leases = self._term.leases
+        file_s = monotonic() if leases.has_large_file else leases.large_ended_s
+        return max(
+            -inf if self.runner.backlog.goes_on else file_s, self._answered_s, *self._signed_s.values()
+        )
 
     def stands_back(self) -> bool:
         """Return whether work that can wait should do so now."""
@@ -171,6 +170,7 @@ class Rounds:
     def on_sign_off(self, day: str) -> None:
         recent = {name: at_s for name, at_s in self._signed_s.items() if at_s > monotonic() - CLOSING_S}
         self._signed_s = recent | {day: monotonic()}
+        self.stirred.set()
         self.wake.set()
 
     def cancel(self, day: str) -> None:

@@ -205,26 +205,17 @@ class Tabler:
     def stands_still(self) -> bool:
         """Return whether the steps give way to the links now: to a close, or to a round that stops uploads.
 
-        A backlog's uploads are no sign of a close. Once the table is wanted, only a publication comes first.
+        While a reader waits for a table, only a publication comes first.
         A sifting is a round that adds a table, so it would wait for itself.
         """
         rounds = self._rounds
         if rounds.is_sifting:
             return self._standing_back.holds(-inf, is_awaited=False)
-        if self._is_wanted():
+        if monotonic() < self._wanted_until_s:
             sign_s = -inf
-        elif self._term.hold():
-            sign_s = monotonic()
         else:
-            sign_s = rounds.signed_s if rounds.runner.backlog.goes_on else rounds.sign_s
+            sign_s = monotonic() if self._term.hold() else rounds.sign_s
         return self._standing_back.holds(sign_s, is_awaited=rounds.closing)
-
-    def _is_wanted(self) -> bool:
-        """Whether a reader waits, or a published day lacks its table and needn't read captures for it."""
-        owing = (self._index.day(name) for name, owed in self._owed.items() if not owed.tries)
-        return monotonic() < self._wanted_until_s or any(
-            self._is_out(day) and day.next_table.cutoff >= day.next_table.spent for day in owing
-        )
 
     def _lag(self, day: Day) -> float:
         """Return about how many of the rounds' steps its table lacks, by their packets."""

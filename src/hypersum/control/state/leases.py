@@ -61,6 +61,8 @@ class Leases:
         self._unsaved: set[str] = set()
         # A backlog outlasts its coordinator, and its senders may take long to reach the next.
         self._changed_s, self.large_ended_s = monotonic() + LEASE_S, -inf
+        self.large_began_s = -inf  # When a large file last began while no other was under way,
+        self.on_large: Callable[[], None] = lambda: None  # at which this is called.
         self.gate = OfferGate()
         for key in (key for key in entries if key.startswith(LEASES)):
             upload, saved = key[len(LEASES) : -1], records.decode(entries[key], _Saved)
@@ -68,6 +70,7 @@ class Leases:
             if upload not in self._idle:  # It may be a close's, and its sender can't yet say so.
                 lease.asked_s = lease.large_until_s = monotonic() + FINDING_S
             self._leases[upload] = lease
+        self._large = {upload: lease for upload, lease in self._leases.items() if lease.large_until_s}
         self._by_tap = defaultdict[str, dict[str, _Lease]](dict)
         for upload, lease in self._leases.items():
             self._by_tap[lease.tap][upload] = lease
@@ -88,7 +91,7 @@ class Leases:
     @property
     def has_large_file(self) -> bool:
         now_s = monotonic()
-        return any(now_s < lease.large_until_s for lease in self._leases.values())
+        return any(now_s < lease.large_until_s for lease in self._large.values())
 
     def begin(self, request: OpenUpload) -> str:
         """Return a new id, unless the request is a repeat: its twin's lease would hold up a sign-off."""
@@ -119,7 +122,12 @@ class Leases:
         lease.expires_s, self._changed_s = lease.asked_s + term_s, lease.asked_s
         is_file = not request.is_append and request.tap != COMPACTION
         is_large = is_file and (lease.large_until_s or max(request.runs, default=1) > 1)
+        if is_large and not self.has_large_file:
+            self.large_began_s = lease.asked_s
+            self.on_large()
         lease.large_until_s = lease.asked_s + LEASE_S / 3 if is_large else 0
+        if is_large:
+            self._large[upload] = lease
 
     def save(self) -> None:
         """Stage the small files' leases that are still open, and which leases are idle."""
@@ -139,7 +147,7 @@ class Leases:
     def end(self, upload: str) -> None:
         if lease := self._leases.pop(upload, None):
             self._by_nonce.pop((lease.tap, lease.nonce), None)
-            if lease.large_until_s:
+            if self._large.pop(upload, None) and lease.large_until_s:
                 self.large_ended_s = monotonic()
             del self._by_tap[lease.tap][upload]
             if not self._by_tap[lease.tap]:

@@ -75,5 +75,6 @@ class Saturation:
                 self._began_s = now_s
             self._seen_s = now_s
 
-    def has_lasted(self, least_s: float, now_s: float) -> bool:
-        return now_s <= self._seen_s + SATURATED_FOR_S and self._seen_s >= self._began_s + least_s
+    def has_lasted(self, least_s: float, now_s: float, since_s: float = -inf) -> bool:
+        began_s = max(self._began_s, since_s)
+        return now_s <= self._seen_s + SATURATED_FOR_S and self._seen_s >= began_s + least_s

@@ -44,6 +44,7 @@ from hypersum.protocol.watermark import Watermark
 from hypersum.store.blob_names import SECTION_EPOCHS, capture_section
 from hypersum.store.index import DayIndex
 from hypersum.store.journal import Journal
+from hypersum.store.waiting import wait_at_most
 
 log = logging.getLogger(__name__)
 
@@ -170,13 +171,19 @@ class Janitor:
             await asyncio.sleep(TICK_S)
 
     async def _watch(self) -> None:
+        """The nodes hear of a close's first sign at once. The next beat may be a second away."""
+        waiting = 0
         while True:
+            self._rounds.stirred.clear()
             rebuilt = [day for day in self._index.open_days.values() if day.rebuild > day.last_version]
             large = self._rounds.has_many_leaves or any(day.receipts >= LARGE_RECEIPTS for day in rebuilt)
             closing, stands_back = self._rounds.closing, self._rounds.stands_back()
             self._term.handle(events.CloseAwaited(closing, bool(rebuilt), large, stands_back))
+            waited, waiting = waiting, stands_back + self._term.table_waits()
+            if waiting > waited:
+                self._heartbeats.hurry()
             self.room.watch()
-            await asyncio.sleep(TICK_S)
+            await wait_at_most(self._rounds.stirred, TICK_S)
 
     async def _note_disks(self) -> None:
         """Note which have held a blob, and the most room that each has had. Neither is urgent."""
