@@ -8,9 +8,9 @@ import pytest
 from hypersum.control.rounds import priority
 from hypersum.control.rounds.runner import Runner
 from hypersum.protocol.config import Settings
-from hypersum.protocol.uploads import AwaitReady
+from hypersum.protocol.uploads import AwaitReady, OpenUpload
 from tests.simulation.captures import file_of
-from tests.simulation.loop import simulate
+from tests.simulation.loop import DAY, simulate
 from tests.simulation.whole_nodes import Cluster
 
 ZONES, TILE_CELLS = "abcabc", 10
@@ -52,5 +52,29 @@ def test_shards_give_way_by_how_much_adding_is_owed(tiles, ready_if_idle, ready_
             may_end.set()
             await asyncio.sleep(10)
             assert await ready(1) == len(ZONES) and not cluster.judge.broken
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("is_close", [False, True])
+def test_rounds_rest_for_a_backlogs_queues_but_not_for_those_of_the_close_after_it(is_close):
+    async def scenario():
+        file, large = file_of(0, start_s=0, packets=TILE_CELLS * len(ZONES)), OpenUpload("tap", (4,))
+        await (cluster := Cluster([file], ZONES, Settings(tile_cells=TILE_CELLS))).start_all()
+        term = cluster.host(await cluster.coordinator()).node.election.coordinator.term
+
+        async def queue(upload, beats):
+            for _ in range(beats):
+                term.leases.renew(upload, large)
+                term.saturation.note([1], asyncio.get_running_loop().time())
+                await asyncio.sleep(0.5)
+
+        await queue(upload := term.leases.begin(large), 30)
+        await asyncio.gather(cluster.send(file), queue(upload, 10))
+        assert not cluster.judge.day(DAY).newest
+        if is_close:
+            term.leases.end(upload)
+        await queue(term.leases.begin(large), 6)
+        assert bool(cluster.judge.day(DAY).newest) == is_close
 
     simulate(scenario(), 0)

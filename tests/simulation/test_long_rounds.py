@@ -82,7 +82,11 @@ def test_a_publication_builds_on_a_background_round_only_if_that_is_far_along(ag
         await begun.wait()
         await asyncio.gather(cluster.send(FILES[1]), asyncio.sleep(age_s))
         asyncio.get_running_loop().call_later(2, go_on.set)
-        await cluster.publish(api.Publish, DAY)
+        publishing = asyncio.create_task(cluster.publish(api.Publish, DAY))
+        await asyncio.sleep(1.9)
+        beats = [host.node.follower.heartbeat for host in cluster.network.hosts.values()]
+        assert all(beat.closing and beat.table_waits for beat in beats), "whichever round it waits for"
+        await publishing
         snapshots = cluster.judge.day(DAY).snapshots
         assert [snapshot.cutoff for snapshot in snapshots] == cutoffs
         assert [snapshot.cutoff for snapshot in snapshots if snapshot.version] == [2]

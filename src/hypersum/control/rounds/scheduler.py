@@ -78,7 +78,7 @@ class Rounds:
     @property
     def closing(self) -> bool:
         hopeful = (one for name, one in self._running.items() if self.failure(name).tries < QUICK_TRIES)
-        return any(one.is_early or ((one.awaited or one.is_step) and one.need.asked) for one in hopeful)
+        return any(one.is_early or (one.need.asked and not one.salvage) for one in hopeful)
 
     @property
     def is_sifting(self) -> bool:
@@ -218,10 +218,12 @@ class Rounds:
         self._ready_s = {name: self._ready_s.get(name, steady_s) for name in names}
         spanned = spans(self._index.open_days.values() if names else ())
         for day in map(self._index.day, names):
-            asked = day.awaited and (day.day in self._asked or bool(day.signed_off))
-            rank = standing(day, spanned, now_s, asked=asked)
+            rank = standing(day, spanned, now_s, asked=(asked := self._is_asked(day)))
             needs[day.day] = Need(rank, asked, _behind(day), self._ready_s[day.day], day.day)
         return needs
+
+    def _is_asked(self, day: Day) -> bool:
+        return day.awaited and (day.day in self._asked or bool(day.signed_off))
 
     def _end_unfit_rebuild(self, day: Day, failure: Failure) -> Day:
         """Each try would fill the disks again, and so stop the uploads. The version before stays."""
@@ -264,6 +266,8 @@ class Rounds:
         if running := self._running.get(name):
             if day.awaited:
                 running.asked.set()
+            if self._is_asked(day):  # A close that inherits the round waits for it too.
+                running.need = running.need._replace(asked=True)
             if running.salvage or running.awaited or running.is_step or not day.awaited:
                 return False
             running.awaited = running.day.receipts >= day.requested and not running.gives_way
@@ -320,9 +324,8 @@ class Rounds:
     def _rests(self, behind: int) -> bool:
         """Whether a day that lacks so many packets is in a backlog that needs every core."""
         # A day of live taps lacks less. With more waiting, a close would pay for the rest.
-        return 1 / 2 <= self._tiles(behind) < STEP_TILES / 2 and self._term.saturation.has_lasted(
-            0, monotonic()
-        )
+        is_saturated = self.runner.backlog.goes_on and self._term.saturation.has_lasted(0, monotonic())
+        return 1 / 2 <= self._tiles(behind) < STEP_TILES / 2 and is_saturated
 
     async def _attempt(self, name: str) -> None:
         running, absent = self._running[name], frozenset(self._state.down)
