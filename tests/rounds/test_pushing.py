@@ -7,40 +7,72 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.matrix.keys import FIRST, LAST
-from hypersum.matrix.tile import slice_tile
-from hypersum.node import pushing
+from hypersum.node import greeting, pushing
 from hypersum.periods import day_of
-from hypersum.plan.tree import levels
-from hypersum.protocol.messages import PushSlice, ReadPushed
+from hypersum.plan.task import Input, Order
+from hypersum.protocol.api import Member
+from hypersum.protocol.messages import PushSlice, ReadAll, ReadPushed
+from hypersum.work.adding import perform_together
 from tests.rounds.memory import SHAPE, Day, Site, read
+from tests.simulation.loop import simulate
 
 
 class Cluster:
     """The six workers of a `Day` that has two bands, which note each slice that they have to fetch."""
 
     def __init__(self):
-        self.day, self.fetched = Day(), []
+        self.day, self.fetched, self.calls, self.slow = Day(), [], [], set()
         self.day.add(40_000, merge=False)
-        ring = [SimpleNamespace(id=name, address=name, endpoint=name) for name in "abcdef"]
+        ring = [Member(name, name, "zone", 1) for name in "abcdef"]
         self.nodes = {me.id: pushing.Pushing(self._storage(me, ring), SHAPE) for me in ring}
 
     def _storage(self, me, ring):
         def read_local(call):
-            data = read(self.day.blobs, call.ref)
-            return slice_tile(lambda at, size: data[at : at + size], len(data), *call.keys)
+            return read(self.day.blobs, call.ref)
 
         async def fetch(ref, lo, hi):
-            self.fetched.append((me.id, *ref.holders))
+            self.fetched += [(me.id, *ref.holders)] * ref.blob.startswith("captures/")
             return await Site(self.day.blobs, me.id).slice(ref, lo, hi)
 
-        heartbeat = SimpleNamespace(bands=[(day_of(0), self.day.starts)], strained=False)
-        follower = SimpleNamespace(me=me, heartbeat=heartbeat, layout=SimpleNamespace(ring=ring), peers=self)
-        follower.down = follower.quiet = follower.stands_back = ()
-        return SimpleNamespace(follower=follower, read_local=read_local, slice=fetch, part=None)
+        async def call(address, call):
+            if isinstance(call, ReadAll):
+                return [await fetch(one.ref, *one.keys) for one in call.reads]
+            self.calls.append((me.id, address, type(call)))
+            node = self.nodes[address]
+            handlers = {PushSlice: node.on_push_slice, ReadPushed: node.on_read_pushed}
+            return await handlers.get(type(call), lambda _: asyncio.sleep(0))(call)
 
-    def call(self, address, call):
-        node = self.nodes[address]
-        return {PushSlice: node.on_push_slice, ReadPushed: node.on_read_pushed}[type(call)](call)
+        heartbeat = SimpleNamespace(bands=[(day_of(0), self.day.starts)], strained=False)
+        layout = SimpleNamespace(ring=ring, members={member.id: member for member in ring})
+        follower = SimpleNamespace(
+            me=me, heartbeat=heartbeat, layout=layout, peers=SimpleNamespace(call=call)
+        )
+        follower.down = follower.stands_back = ()
+        follower.quiet = follower.slow = self.slow
+        own = Site(self.day.blobs, me.id)
+        storage = SimpleNamespace(follower=follower, read_local=read_local, slice=fetch, part=own.part)
+        storage.save, storage.compute = own.save, own.compute
+        storage.sources, storage.usual_holders = lambda _: [me], lambda _: []
+        return storage
+
+    def add(self, leaves):
+        """Run a round whose workers read as nodes do, and return the leaves that they fetched."""
+
+        async def send(worker, orders):
+            if orders[0].final:
+                return await perform_together(Site(self.day.blobs, worker), orders)
+            with self.nodes[worker].site_for(orders) as site:
+                return await perform_together(site, orders)
+
+        self.day.send = send
+        assert not self.day.run(self.day.plan(leaves, down=self.slow))
+        self.day.check()
+        return self.fetched
+
+    async def slice(self, node, ref, lo, hi, beside=()):
+        inputs = tuple(Input(lo, hi, one, (1, 2), pushed_to=node) for one in (ref, *beside))
+        with self.nodes[node].site_for([Order("day", "1", lo, hi, inputs, 1, 1, final=False)]) as site:
+            return await site.slice(ref, lo, hi)
 
     def leaf(self, holder, packets=300):
         leaf = self.day.leaf(packets, holder=holder)
@@ -60,24 +92,53 @@ def cluster(monkeypatch):
 
 
 @pytest.mark.parametrize(("gatherers", "packets"), [(3, 300), (2, 100)])
-def test_the_first_level_fetches_only_what_lies_on_its_own_node(cluster, monkeypatch, gatherers, packets):
+@pytest.mark.parametrize("holders", ["abcdef" * 2, "a" * 20 + "cf", "bf"])
+@pytest.mark.parametrize("slow", ["", "c"])
+def test_a_close_calls_no_holder_of_a_leaf(cluster, monkeypatch, gatherers, packets, holders, slow):
+    """However its leaves fall, and whichever worker gathers them."""
     for module in "plan.bands", "node.pushing":
         monkeypatch.setattr(f"hypersum.{module}.GATHERERS", gatherers)
+    cluster.slow.update(slow)
+    for leaf in (leaves := [cluster.leaf(holder, packets) for holder in holders]):
+        asyncio.run(cluster.push(leaf))
+    assert cluster.add(leaves) == []
+    handed_on = [(node, other) for node, other, kind in cluster.calls if kind is ReadPushed and node != other]
+    assert slow or len(holders) < 2 * gatherers or not handed_on
 
+
+@pytest.mark.parametrize("comes", [True, False])
+def test_a_push_that_is_on_its_way_is_awaited_but_not_relied_on(cluster, comes):
     async def scenario():
-        for leaf in (leaves := [cluster.leaf(holder, packets) for holder in "abcdef" * 2]):
-            await cluster.push(leaf)
-        bands = cluster.day.plan(leaves)
-        teams = [{task.near[0] for task in next(levels(band, {}))} for band in bands]
-        assert teams == [set(team[-gatherers:]) for team in ("abc", "def")]
-        for task in (task for band in bands for task in next(levels(band, {}))):
-            for one in task.stored:
-                wanted = one.ref, task.stretch.lo, task.stretch.hi
-                found = await cluster.nodes[task.near[0]].slice(*wanted)
-                assert found == await Site(cluster.day.blobs, "").slice(*wanted)
+        early, late, hi = cluster.leaf("a"), cluster.leaf("a"), cluster.day.starts[1]
+        await cluster.push(early)
+        reading = asyncio.ensure_future(cluster.slice("a", late.ref, FIRST, hi, beside=[early.ref]))
+        await asyncio.sleep(pushing.LATE_S / 2)
+        expected = await Site(cluster.day.blobs, "").slice(late.ref, FIRST, hi)
+        if comes:
+            await cluster.nodes["a"].on_push_slice(PushSlice(late.ref, FIRST, hi, expected))
+        assert await reading == expected
 
-    asyncio.run(scenario())
-    assert all(node == holder for node, holder in cluster.fetched)
+    simulate(scenario(), 0)
+    assert len(cluster.fetched) == (not comes)
+
+
+def test_a_node_greets_whom_it_will_call_and_in_a_close_only_for_the_round(cluster, monkeypatch):
+    monkeypatch.setattr(greeting, "GATHERERS", 1)
+    node, clock = cluster.nodes["e"], [0.0]
+    monkeypatch.setattr(greeting, "monotonic", lambda: clock[0])
+    greeter = greeting.Greeter(node._storage, node)
+
+    def greeted():
+        for member in (due := greeter.due()):
+            asyncio.run(greeter.greet(member))
+        return "".join(member.id for member in due)
+
+    node._follower.stands_back = True
+    assert greeted() == "f"
+    node._follower.stands_back = False
+    assert (greeted(), greeted()) == ("c", "")
+    clock[0] += max(greeting.AGAIN_S)
+    assert greeted() == "fc"
 
 
 @pytest.mark.parametrize("is_backlog", [False, True])
@@ -100,7 +161,7 @@ def test_anything_else_is_fetched(cluster, monkeypatch, fault):
             FIRST,
             LAST if fault == "wider range" else hi,
         )
-        assert await node.slice(*wanted) == await Site(cluster.day.blobs, "").slice(*wanted)
+        assert await cluster.slice("a", *wanted) == await Site(cluster.day.blobs, "").slice(*wanted)
 
     asyncio.run(scenario())
     assert cluster.fetched == [("a", "f")]

@@ -67,7 +67,7 @@ def test_holders_that_fail_as_a_round_begins_cost_only_their_own_pieces(how, own
 
 
 def test_a_background_round_waits_for_a_busy_holder(monkeypatch):
-    fetch, refused = Pushing.slice, []
+    fetch, refused = Pushing.fetch, []
 
     async def scenario():
         cluster, clock = await with_files(6, "abc"), asyncio.get_running_loop().time
@@ -79,7 +79,7 @@ def test_a_background_round_waits_for_a_busy_holder(monkeypatch):
                 raise Unavailable("no answer")
             return await fetch(site, ref, *keys)
 
-        with patch.object(Pushing, "slice", busy), patch.object(StandIns, "_make") as remade:
+        with patch.object(Pushing, "fetch", busy), patch.object(StandIns, "_make") as remade:
             monkeypatch.setattr("hypersum.control.rounds.scheduler.GATHER_S", 0)
             cluster.host(await cluster.coordinator()).node.election.coordinator.rounds._due_s.clear()
             await asyncio.sleep(15)

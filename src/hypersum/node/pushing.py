@@ -5,11 +5,10 @@ and one that is missing is fetched. journal/pushing-slices.md says what it gains
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
-from contextlib import suppress
-from math import inf
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from time import monotonic
-from typing import TypeVar
 
 from hypersum.errors import Corrupt, HypersumError
 from hypersum.matrix.tile import slice_tile
@@ -18,62 +17,72 @@ from hypersum.node.storage import Storage
 from hypersum.periods import day_of
 from hypersum.plan.bands import GATHERERS, Shape, origin_of, seat_of, shares_of
 from hypersum.plan.stored import CAPTURES, LeafEntry, Ref
+from hypersum.plan.task import Order
 from hypersum.protocol.api import Member
-from hypersum.protocol.messages import HasBlobs, PushSlice, Read, ReadPushed
+from hypersum.protocol.messages import PushSlice, Read, ReadPushed
 from hypersum.store.blob_names import folder_of
-from hypersum.work.site import all_of
-
-T = TypeVar("T")
+from hypersum.work.site import Site, all_of, shielded
 
 MIN_LEAF_BYTES = 2**17  # Smaller ones come a few to a round, and are gathered by fewer workers.
 MAX_PUSHING = 4  # Leaves. A node with more under way is too busy to gain by it.
 PUSH_S = 3.0
 HELD_BYTES = 2**25  # Eight times a close's share for each of 120 nodes.
 HELD_S = 60.0
-GREET_S = 30.0  # Idle connections last for 300, but some networks let a link doze much sooner.
+LATE_S = 0.05  # A push that is on its way may take so much longer. Then the holder is asked too.
+GATHERER_S = 0.25  # For another node to hand over what it was sent.
+
+Share = tuple[bytes, bytes, Sequence[Member]]
+Slice = tuple[Ref, bytes, bytes]
 
 
 class Pushing:
-    """The `Site` of a node's tasks: its storage, and the slices that it was sent."""
+    """Both ends of the pushes."""
 
     def __init__(self, storage: Storage, shape: Shape) -> None:
         self._storage, self._follower, self._shape = storage, storage.follower, shape
         self._pushing: set[asyncio.Task[None]] = set()
         self._held: dict[Ref, tuple[float, PushSlice]] = {}  # The oldest first.
         self._starts: dict[str, tuple[bytes, ...]] = {}
-        self.slices, self.part = Slices(storage), storage.part
-        self._held_bytes, self._greeted_s = 0, -inf
+        self._slices, self._held_bytes, self._came = Slices(storage), 0, asyncio.Event()
 
     def push(self, leaves: Sequence[LeafEntry]) -> None:
         """Return at once. Each push ends within PUSH_S. A backlog's rounds would come too late for any."""
         for leaf in () if (beat := self._follower.heartbeat) and beat.strained else leaves:
-            if len(self._pushing) < MAX_PUSHING and (targets := self._targets(leaf)):
-                self._pushing.add(task := asyncio.create_task(self._push(leaf.ref, targets)))
-                task.add_done_callback(self._pushing.remove)
+            if len(self._pushing) < MAX_PUSHING and _is_pushed(leaf.ref):
+                seats = self.targets(day_of(leaf.epoch_hour))
+                if targets := [seat for seat in seats if self.answers(seat[2].id)]:
+                    self._pushing.add(task := asyncio.create_task(self._push(leaf.ref, targets)))
+                    task.add_done_callback(self._pushing.remove)
 
-    def _targets(self, leaf: LeafEntry) -> list[tuple[bytes, bytes, Member]]:
-        """Return who gathers each slice, if the day's next round has the bands of its last."""
-        follower, ring = self._follower, self._follower.layout.ring
-        position = next((at for at, member in enumerate(ring) if member.id == follower.me.id), None)
-        if position is None or not _is_pushed(leaf.ref):
+    def answers(self, node: str) -> bool:
+        """A slow node does. To take slices from it costs far less than to call all their holders."""
+        return node not in self._follower.down and (
+            node not in self._follower.quiet or node in self._follower.slow
+        )
+
+    def targets(self, day: str) -> list[tuple[bytes, bytes, Member]]:
+        """Return who gathers each slice of this node's leaves, if the day's next round keeps its bands."""
+        me, ring = self._follower.me.id, self._follower.layout.ring
+        if (position := next((at for at, member in enumerate(ring) if member.id == me), None)) is None:
             return []
-        origin, absent = origin_of(position, len(ring)), {follower.me.id, *follower.down, *follower.quiet}
-        shares = self._shares(day_of(leaf.epoch_hour))
-        seats = [(lo, hi, seat_of(origin, team, GATHERERS)) for lo, hi, team in shares]
-        return [seat for seat in seats if seat[2].id not in absent]
+        origin = origin_of(position, len(ring))
+        return [(lo, hi, seat_of(origin, team, GATHERERS)) for lo, hi, team in self.shares(day)]
 
-    def _shares(self, day: str) -> list[tuple[bytes, bytes, Sequence[Member]]]:
-        heartbeat, ring = self._follower.heartbeat, self._follower.layout.ring
-        # A new coordinator names none until its first round.
+    @property
+    def days(self) -> Mapping[str, tuple[bytes, ...]]:
+        """Where the bands of the last rounds began. A new coordinator names none until its first round."""
+        heartbeat = self._follower.heartbeat
         self._starts = dict(heartbeat.bands if heartbeat else ()) or self._starts
-        starts = self._starts.get(day)
+        return self._starts
+
+    def shares(self, day: str) -> list[Share]:
+        starts, ring = self.days.get(day), self._follower.layout.ring
         return shares_of(starts, ring, self._shape.fan_in) if starts and ring else []
 
     async def _push(self, ref: Ref, targets: Sequence[tuple[bytes, bytes, Member]]) -> None:
         def cut() -> list[PushSlice]:
-            return [
-                PushSlice(ref, lo, hi, self._storage.read_local(Read(ref, (lo, hi)))) for lo, hi, _ in targets
-            ]
+            leaf = self._storage.read_local(Read(ref))
+            return [PushSlice(ref, lo, hi, _slice_of(leaf, lo, hi)) for lo, hi, _ in targets]
 
         async def send(member: Member, call: PushSlice) -> None:
             with suppress(HypersumError):
@@ -87,51 +96,99 @@ class Pushing:
         if call.ref not in self._held:
             self._held[call.ref] = monotonic(), call
             self._held_bytes += len(call.data)
+            self._came.set()
+            self._came.clear()
         self.forget_old()
 
-    async def _greet_team(self) -> None:
-        """Open, during a close's uploads, the connections that its round will use. Small rounds use few."""
-        follower, peers = self._follower, dict[str, Member]()
-        days = dict(follower.heartbeat.bands) if follower.heartbeat else ()
-        for *_, team in (share for day in days for share in self._shares(day)):
-            if follower.me.id in (ids := [member.id for member in team]):
-                peers |= {one.id: one for one in (team if follower.me.id == ids[0] else team[-GATHERERS:])}
-        for member in peers.values():
-            with suppress(HypersumError, TimeoutError):
-                async with asyncio.timeout(PUSH_S):
-                    await follower.peers.call(member.endpoint, HasBlobs(()))
-
-    def greet_if_due(self) -> None:
-        if self._follower.stands_back and monotonic() > self._greeted_s + GREET_S:
-            self._greeted_s, self._greeting = monotonic(), asyncio.create_task(self._greet_team())
-
     def forget_old(self) -> None:
-        for ref, (came_s, call) in list(self._held.items()):
+        while self._held:
+            came_s, call = next(iter(self._held.values()))
             if self._held_bytes <= HELD_BYTES and monotonic() - came_s < HELD_S:
                 break
             self._held_bytes -= len(call.data)
-            del self._held[ref]
+            del self._held[call.ref]
 
-    async def on_read_pushed(self, call: ReadPushed) -> bytes | None:
-        _, held = self._held.get(call.ref, (0, None))
-        if held and held.lo <= call.lo and call.hi <= held.hi:
-            data = memoryview(held.data)
+    async def on_read_pushed(self, call: ReadPushed) -> list[bytes | None]:
+        def read(ref: Ref, lo: bytes, hi: bytes) -> bytes | None:
+            _, held = self._held.get(ref, (0, None))
             with suppress(Corrupt):
-                return slice_tile(lambda at, size: data[at : at + size], len(data), call.lo, call.hi)
-        return None
+                return _slice_of(held.data, lo, hi) if held and held.lo <= lo and hi <= held.hi else None
+            return None
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(PUSH_S):
+                while call.waits and any(ref not in self._held for ref, *_ in call.slices):
+                    await self._came.wait()
+        return [read(*one) for one in call.slices]
+
+    async def _ask(self, node: str, slices: Sequence[Slice], *, waits: bool = False) -> dict[Slice, bytes]:
+        """It calls even itself, since only one of a node's processes holds them."""
+        me, call = self._follower.me, ReadPushed(tuple(slices), waits)
+        is_own, member = node == me.id, self._follower.layout.members.get(node)
+        with suppress(HypersumError, TimeoutError):
+            if member and (is_own or self.answers(node)):
+                async with asyncio.timeout(None if is_own else GATHERER_S):
+                    found = await self._follower.peers.call(me.address if is_own else member.endpoint, call)
+                return {one: data for one, data in zip(slices, found, strict=True) if data}
+        return {}
+
+    async def fetch(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
+        return await self._slices.read(ref, lo, hi)
+
+    async def _await_or_fetch(self, one: Slice) -> bytes:
+        """The round may have begun before an upload's last pushes have come."""
+        late = asyncio.ensure_future(self._ask(self._follower.me.id, [one], waits=True))
+        running: list[asyncio.Future[dict[Slice, bytes]] | asyncio.Future[bytes]] = [late]
+        try:
+            await asyncio.wait(running, timeout=LATE_S)
+            if late.done() and late.result():
+                return late.result()[one]
+            running.append(fetching := asyncio.ensure_future(self.fetch(*one)))
+            await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
+            return (late.result().get(one) if late.done() else None) or await fetching
+        finally:
+            for future in running:
+                future.cancel()
+
+    @contextmanager
+    def site_for(self, orders: Sequence[Order]) -> Iterator[Site]:
+        """Yield the `Site` of these tasks. It takes their slices in one call from where they were pushed."""
+        wanted = defaultdict[str, list[Slice]](list)
+        for order in orders:
+            for one in order.inputs:
+                if one.pushed_to and _is_pushed(one.ref):
+                    wanted[one.pushed_to].append((one.ref, order.lo, order.hi))
+        asked = {node: asyncio.ensure_future(self._ask(node, own)) for node, own in wanted.items()}
+        nodes = {one: node for node, own in wanted.items() for one in own}
+
+        async def read(*one: *Slice) -> bytes:
+            found = await shielded(asked[nodes[one]]) if one in nodes else {}
+            if one in found:
+                return found[one]
+            is_expected = found and nodes[one] == self._follower.me.id
+            return await (self._await_or_fetch(one) if is_expected else self.fetch(*one))
+
+        try:
+            yield _Reading(self._storage, read)
+        finally:
+            for future in asked.values():
+                future.cancel()
+
+
+class _Reading:
+    """A node's storage, with another way to read slices."""
+
+    def __init__(self, storage: Storage, read: Callable[[Ref, bytes, bytes], Awaitable[bytes]]) -> None:
+        self._read, self.part, self.save, self.compute = read, storage.part, storage.save, storage.compute
 
     async def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
-        # A call to itself, since only one of the node's processes holds them.
-        me, peers = self._follower.me, self._follower.peers
-        pushed = await peers.call(me.address, ReadPushed(ref, lo, hi)) if _is_pushed(ref) else None
-        return pushed or await self.slices.read(ref, lo, hi)
-
-    async def save(self, blob: str, data: bytes, *, durable: bool) -> Ref:
-        return await self._storage.save(blob, data, durable=durable)
-
-    async def compute(self, function: Callable[[], T]) -> T:
-        return await self._storage.compute(function)
+        return await self._read(ref, lo, hi)
 
 
 def _is_pushed(ref: Ref) -> bool:
     return ref.size >= MIN_LEAF_BYTES and folder_of(ref.blob) == CAPTURES
+
+
+def _slice_of(tile: bytes, lo: bytes, hi: bytes) -> bytes:
+    data = memoryview(tile)
+    return slice_tile(lambda at, size: data[at : at + size], len(data), lo, hi)

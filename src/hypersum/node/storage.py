@@ -332,6 +332,10 @@ class Storage:
             second_best, key=lambda slots: (not layout.choose(list(slots), layout.copies), -len(slots))
         )
 
+    def usual_holders(self, folder: str) -> list[Member]:
+        """Return who gets the copies that this node saves there, unless one of them fails."""
+        return list(next(self._groups(folder), {}).values())[: self.follower.layout.copies]
+
     async def _put(self, blob: str, data: bytes, target: Member) -> bool:
         """Write a copy here, if this is the target."""
         if target.id != self.follower.me.id:

@@ -128,6 +128,11 @@ class Band(Struct, frozen=True, dict=True):
         most = self.shape.carried_weight * min(len(self.team), SMALL_TEAM)
         return any(self.pages.values()) and len(self.samples) * self.shape.sample_stride <= most
 
+    def pushed_to(self, leaf: int) -> str:
+        """Return who has been sent a leaf's slice, if it came lately and the day has kept its bands."""
+        is_pushed = self.kind is Kind.PACKETS and not (self.alone or self.is_long or self.in_backlog)
+        return seat_of(self.origins[leaf], self.seats, GATHERERS) if is_pushed else ""
+
     @cached_property
     def edges(self) -> list[bytes]:
         """Where its old tiles begin."""
@@ -254,7 +259,9 @@ class Plan:
         # Tasks are small enough to keep every core busy.
         cores = sum(worker.cores for worker in workers)
         few_cores = sum(worker.cores for *_, seats in shares for worker in seats[-GATHERERS:])
-        few_gather = len(starts) > 1 and weight(self._new) < few_cores * shape.most_task_weight // 2
+        # Those few have the slices already. Of a close with a burst, much goes on to its helpers.
+        most_each = shape.most_task_weight // (1 if any(helpers) else 2)
+        few_gather = len(starts) > 1 and weight(self._new) < few_cores * most_each
         few_gather &= len(self._leaves) <= MANY_LEAVES
         gathered = weight(self._new) // (few_cores if few_gather else cores)
         task_weight, gather_weight = (

@@ -119,7 +119,7 @@ class Schedule:
         for task in sorted(
             tasks, key=lambda task: (not task.pinned, 0 if task.pinned else -task.stretch.weight)
         ):
-            stays = task.pinned or task.seat
+            stays = task.pinned or task.seat or task.has_inputs_near
             near = [w for w in task.near if self._may(w, task) and (stays or load[w] <= fair)]
             worker = near[0] if near and stays else min(near or self._team, key=load.__getitem__)
             worker = seated.setdefault(task.seat, worker) if task.seat else worker
@@ -272,7 +272,7 @@ class Schedule:
         took = self._took_s.get(task.level)
         usual_s = SLOW_FACTOR * took[len(took) // 2] if took else 4 * SLOW_S
         limit_s = max(usual_s, SLOW_S_EACH * max(task.stretch.weight, self._shares.get(task.id, 0)))
-        if task.kept and self._patience == 1:
+        if (task.kept or task.has_inputs_near) and self._patience == 1:
             return max(limit_s, SLOW_S)
         if task.pinned:
             return max(limit_s, PINNED_SLOWNESS * SLOW_S) * self._patience

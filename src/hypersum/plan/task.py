@@ -27,6 +27,7 @@ class Input(Struct, frozen=True, array_like=True):
     covers: Coverage
     data: bytes = b""  # A *carried* partial has its cells here, and is stored nowhere.
     tap: int = 0  # Of a leaf of the table: the number that its rows are stamped with as they are read.
+    pushed_to: str = ""  # Of a leaf: the node that was probably sent its slice while its upload ran.
 
 
 class Order(Struct, frozen=True):

@@ -41,6 +41,11 @@ class Task:
     # together, so the schedule doesn't part them. See journal/two-thousand-nodes.md.
     seat: str = ""
 
+    @property
+    def has_inputs_near(self) -> bool:
+        """Whether its leaves' slices were pushed to the one worker that it is near."""
+        return bool(self.stored) and all((one.pushed_to,) == self.near for one in self.stored)
+
     def order(self, band: Band, results: Mapping[int, Result]) -> Order:
         lo, hi, _ = self.stretch
         inputs = list(self.stored)
@@ -87,7 +92,9 @@ def levels(band: Band, results: Mapping[int, Result]) -> Generator[list[Task], N
         hours[hour] = [
             _Run(
                 covers := (number, number + 1),
-                leaf=Input(band.lo, band.hi, leaf.ref, covers, tap=leaf.tap),
+                leaf=Input(
+                    band.lo, band.hi, leaf.ref, covers, tap=leaf.tap, pushed_to=band.pushed_to(number - 1)
+                ),
                 leaf_marks=[(key, band.shape.sample_stride) for key in leaf.samples],
             )
             for number, leaf in numbered
@@ -151,8 +158,10 @@ class _Tree:
         if len(runs) <= 2 or len(self.team) == 1 or self.band.is_light or not is_old:
             return False
         # Neighbours on one worker fetch together.
-        owners = (cut.near[:1] for period in (hour, WHOLE_DAY) for cut in self._cuts(runs, period))
-        cores = sum(worker.cores for worker in (*self.band.team, *self.band.helpers))
+        owners = [cut.near[:1] for period in (hour, WHOLE_DAY) for cut in self._cuts(runs, period)]
+        # The helpers of an earlier burst still own its tiles.
+        guests = (guest for guest in self.band.guests if (guest.id,) in owners)
+        cores = sum(worker.cores for worker in {*self.band.team, *self.band.helpers, *guests})
         level_reads = LEVEL_READS * weight(self._marks(runs)) // self.band.shape.tile_cells
         return len(runs) * sum(1 for _ in groupby(owners)) > MAX_LAST_READS * cores + level_reads
 

@@ -388,10 +388,9 @@ class SaveBlob(Call[Ref], frozen=True):
     data: bytes
 
 
-class ReadPushed(Call[bytes | None], frozen=True):
-    ref: Ref
-    lo: bytes
-    hi: bytes
+class ReadPushed(Call[list[bytes | None]], frozen=True):
+    slices: tuple[tuple[Ref, bytes, bytes], ...]
+    waits: bool = False  # A few seconds, for those that haven't come.
 
 
 class Read(Call[bytes], frozen=True):

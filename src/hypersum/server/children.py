@@ -130,6 +130,7 @@ async def _serve(node: Node, front: ProcessLink, child: Child, children: Sequenc
         group.create_task(front.watch())
         group.create_task(_pause_with_the_front(child))
         group.create_task(node.keep_indexes())
+        group.create_task(node.greeter.run())
         group.create_task(memory.give_back())
         group.create_task(tell_of_long_steps())
         while True:

@@ -1,0 +1,66 @@
+"""Keep open the connections that a close will use, so that it waits for no handshake.
+
+They follow from the day's bands, and are about twice the square root of the cluster for each node.
+journal/warm-rounds.md has the figures.
+"""
+
+import asyncio
+import random
+from contextlib import suppress
+from time import monotonic
+
+from hypersum.errors import HypersumError
+from hypersum.node.pushing import Pushing
+from hypersum.node.storage import Storage
+from hypersum.plan.bands import GATHERERS
+from hypersum.protocol.api import Member
+from hypersum.protocol.messages import HasBlobs
+
+TURN_S = 2.0
+EACH_TURN = 6  # When the bands change, all nodes have new peers at once.
+AGAIN_S = 120.0, 240.0  # Idle connections last for 300.
+ANSWER_S = 3.0
+
+
+class Greeter:
+    """One for each process, since each has its own connections."""
+
+    def __init__(self, storage: Storage, pushing: Pushing) -> None:
+        self._storage, self._follower, self._pushing = storage, storage.follower, pushing
+        self._due_s: dict[str, float] = {}  # By endpoint.
+
+    def _of_round(self, day: str) -> list[Member]:
+        """Return whom this node calls in a round: as coordinator, lead, reader of partials and writer."""
+        me, teams = self._follower.me, [team for *_, team in self._pushing.shares(day)]
+        peers = [team[0] for team in teams] if me.control else []
+        for team in teams:
+            if any(member.id == me.id for member in team):
+                peers += team if team[0].id == me.id else team[-GATHERERS:]
+        return [*peers, *self._storage.usual_holders(day)]
+
+    def due(self) -> list[Member]:
+        """Return whom to greet now. In a close, that is all whom its round needs and no others."""
+        pushing, is_closing = self._pushing, self._follower.stands_back
+        peers = [member for day in pushing.days for member in self._of_round(day)]
+        pushed = [member for day in pushing.days for *_, member in pushing.targets(day)]
+        kept = {member.endpoint for member in (*peers, *pushed) if member.id not in self._follower.down}
+        self._due_s = {endpoint: at_s for endpoint, at_s in self._due_s.items() if endpoint in kept}
+        due = [
+            member
+            for member in dict.fromkeys(peers if is_closing else (*peers, *pushed))
+            if member.id != self._follower.me.id and pushing.answers(member.id)
+            if self._due_s.get(member.endpoint, 0) <= monotonic()
+        ]
+        return due if is_closing else due[:EACH_TURN]
+
+    async def greet(self, member: Member) -> None:
+        self._due_s[member.endpoint] = monotonic() + random.uniform(*AGAIN_S)
+        with suppress(HypersumError, TimeoutError):
+            async with asyncio.timeout(ANSWER_S):
+                await self._follower.peers.call(member.endpoint, HasBlobs(()))
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(TURN_S)
+            for member in self.due():
+                await self.greet(member)
