@@ -79,8 +79,8 @@ class Cluster:
         self.day.blobs[blob := f"captures/{leaf.ref.blob}"] = self.day.blobs[leaf.ref.blob]
         return replace(leaf, ref=replace(leaf.ref, blob=blob))
 
-    async def push(self, leaf):
-        self.nodes[leaf.ref.holders[0]].push([leaf])
+    async def push(self, leaf, is_cut=False):
+        self.nodes[leaf.ref.holders[0]].push([leaf], is_cut)
         while tasks := asyncio.all_tasks() - {asyncio.current_task()}:
             await asyncio.gather(*tasks)
 
@@ -139,6 +139,13 @@ def test_a_node_greets_whom_it_will_call_and_in_a_close_only_for_the_round(clust
     assert (greeted(), greeted()) == ("c", "")
     clock[0] += max(greeting.AGAIN_S)
     assert greeted() == "fc"
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_a_small_leaf_is_pushed_only_with_the_others_of_a_large_file(cluster, monkeypatch, is_cut):
+    monkeypatch.setattr(pushing, "MIN_LEAF_BYTES", 2**17)
+    asyncio.run(cluster.push(cluster.leaf("f"), is_cut))
+    assert any(node._held for node in cluster.nodes.values()) == is_cut
 
 
 @pytest.mark.parametrize("is_backlog", [False, True])

@@ -41,7 +41,8 @@ class Walk:
 class Counting:
     def __init__(self, storage: Storage, sample_stride: int) -> None:
         self._storage, self._sample_stride = storage, sample_stride
-        self.on_leaves: Callable[[Sequence[LeafEntry]], None] = lambda _: None  # Of an upload's piece.
+        # It hears of those of an upload's piece, and whether the upload has others.
+        self.on_leaves: Callable[[Sequence[LeafEntry], bool], None] = lambda *_: None
         self._walks = storage.precedence.walks
         self._moving = asyncio.Semaphore(MOVERS)
         self._moving_until_s: dict[asyncio.Task[Any] | None, float] = {}  # By each shard's task.

@@ -23,7 +23,7 @@ from hypersum.protocol.messages import PushSlice, Read, ReadPushed
 from hypersum.store.blob_names import folder_of
 from hypersum.work.site import Site, all_of, shielded
 
-MIN_LEAF_BYTES = 2**17  # Smaller ones come a few to a round, and are gathered by fewer workers.
+MIN_LEAF_BYTES = 2**17  # Unless it is one of a larger file's. Smaller ones come a few to a round.
 MAX_PUSHING = 4  # Leaves. A node with more under way is too busy to gain by it.
 PUSH_S = 3.0
 HELD_BYTES = 2**25  # Eight times a close's share for each of 120 nodes.
@@ -45,10 +45,10 @@ class Pushing:
         self._starts: dict[str, tuple[bytes, ...]] = {}
         self._slices, self._held_bytes, self._came = Slices(storage), 0, asyncio.Event()
 
-    def push(self, leaves: Sequence[LeafEntry]) -> None:
+    def push(self, leaves: Sequence[LeafEntry], is_cut: bool = False) -> None:
         """Return at once. Each push ends within PUSH_S. A backlog's rounds would come too late for any."""
         for leaf in () if (beat := self._follower.heartbeat) and beat.strained else leaves:
-            if len(self._pushing) < MAX_PUSHING and _is_pushed(leaf.ref):
+            if len(self._pushing) < MAX_PUSHING and (is_cut or leaf.ref.size >= MIN_LEAF_BYTES):
                 seats = self.targets(day_of(leaf.epoch_hour))
                 if targets := [seat for seat in seats if self.answers(seat[2].id)]:
                     self._pushing.add(task := asyncio.create_task(self._push(leaf.ref, targets)))
@@ -156,8 +156,11 @@ class Pushing:
         wanted = defaultdict[str, list[Slice]](list)
         for order in orders:
             for one in order.inputs:
-                if one.pushed_to and _is_pushed(one.ref):
+                if one.pushed_to and folder_of(one.ref.blob) == CAPTURES:
                     wanted[one.pushed_to].append((one.ref, order.lo, order.hi))
+        for node, own in list(wanted.items()):
+            if node != self._follower.me.id and all(ref.size < MIN_LEAF_BYTES for ref, *_ in own):
+                del wanted[node]
         asked = {node: asyncio.ensure_future(self._ask(node, own)) for node, own in wanted.items()}
         nodes = {one: node for node, own in wanted.items() for one in own}
 
@@ -183,10 +186,6 @@ class _Reading:
 
     async def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
         return await self._read(ref, lo, hi)
-
-
-def _is_pushed(ref: Ref) -> bool:
-    return ref.size >= MIN_LEAF_BYTES and folder_of(ref.blob) == CAPTURES
 
 
 def _slice_of(tile: bytes, lo: bytes, hi: bytes) -> bytes:

@@ -99,6 +99,7 @@ class Band(Struct, frozen=True, dict=True):
     idle: frozenset[str] = frozenset()  # The cluster's workers that take no work now.
     kind: Kind = Kind.PACKETS  # The table gives way to the links' rounds.
     in_backlog: bool = False  # Nobody waits for it, but it leaves the merging to later rounds.
+    carried: dict[str, bytes] = {}  # By blob, its cells of the leaves that are stored nowhere.
 
     def with_tiles(
         self, tiles: Mapping[int, Sequence[TileEntry]], worker_of: Callable[[str], Worker | None]

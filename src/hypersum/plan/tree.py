@@ -14,6 +14,7 @@ from hypersum.plan.bands import Band, seat_of
 from hypersum.plan.cuts import Mark, Stretch, marks_within, overlapping, recut, split, weight
 from hypersum.plan.manifest import TileEntry
 from hypersum.plan.own_sums import MAX_TILES
+from hypersum.plan.stored import LeafEntry
 from hypersum.plan.task import OLD, Coverage, Input, Order, Result
 from hypersum.plan.tiling import Cut, Tiling
 
@@ -92,9 +93,7 @@ def levels(band: Band, results: Mapping[int, Result]) -> Generator[list[Task], N
         hours[hour] = [
             _Run(
                 covers := (number, number + 1),
-                leaf=Input(
-                    band.lo, band.hi, leaf.ref, covers, tap=leaf.tap, pushed_to=band.pushed_to(number - 1)
-                ),
+                leaf=_input_of(band, leaf, covers),
                 leaf_marks=[(key, band.shape.sample_stride) for key in leaf.samples],
             )
             for number, leaf in numbered
@@ -132,6 +131,12 @@ def levels(band: Band, results: Mapping[int, Result]) -> Generator[list[Task], N
     if WHOLE_DAY in band.old:
         tree.add(day, period=WHOLE_DAY)
     yield from tree.flush()
+
+
+def _input_of(band: Band, leaf: LeafEntry, covers: Coverage) -> Input:
+    if data := band.carried.get(leaf.ref.blob):
+        return Input(band.lo, band.hi, leaf.ref, covers, data)
+    return Input(band.lo, band.hi, leaf.ref, covers, tap=leaf.tap, pushed_to=band.pushed_to(covers[0] - 1))
 
 
 class _Tree:

@@ -27,6 +27,7 @@ from hypersum.control.state.term import Term
 from hypersum.errors import Corrupt, DiskFull, InvariantError, NotFound, Unavailable
 from hypersum.node.own_sums import OwnSums
 from hypersum.node.showing import Unreadable
+from hypersum.node.small_rounds import SmallRound
 from hypersum.node.transport import first_answer
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records, stopped_taps, table
@@ -426,6 +427,9 @@ class Runner:
             if len(fewer := await sums.fewer(new.leaves, round_.id)) < len(new.leaves):
                 new = Gathered(new.receipts, fewer, new.left_out)
                 round_.note("summed")
+            small = SmallRound(self._term.storage, shape)
+            if beside and WHOLE_DAY in base.periods and len(base.periods[WHOLE_DAY].bands) > 1:
+                new = Gathered(new.receipts, await small.fewer(new.leaves), new.left_out)
             earlier = drafted or ledger.receipts
             is_background = _may_merge(running, new, shape.tile_cells)
             merge, lead = self.merging(is_background, base.cutoff, len(new.receipts))
@@ -441,7 +445,7 @@ class Runner:
                         earlier,
                         new,
                         self.workers(),
-                        lead,
+                        small.leading(lead),
                         merge=merge,
                         compactions=running.compactions,
                         relists=afresh and bool(day.credits),
