@@ -6,8 +6,10 @@ from unittest.mock import patch
 import pytest
 
 from hypersum.control.rounds import runner
+from hypersum.control.rounds.showings import REPEATS, Showings
 from hypersum.protocol import api
 from tests.placement.site import STRIPED, capture, day_after, run
+from tests.simulation.loop import simulate
 
 DAY = day_after(-1)
 
@@ -56,3 +58,23 @@ def test_copies_are_shown_beside_a_round_and_again_after_a_long_one(tmp_path, ro
         assert steps == ["require_whole", "lead", *again]
 
     run(scenario, tmp_path)
+
+
+@pytest.mark.parametrize(("last_s", "is_fresh"), [(0.5, True), (2.5, True), (4.5, True), (60, False)])
+def test_a_round_that_waits_for_its_last_band_has_a_fresh_showing_at_its_end(last_s, is_fresh):
+    async def scenario():
+        showings, is_led, clock, began = Showings(), asyncio.Event(), asyncio.get_running_loop().time, []
+
+        async def show():
+            began.append(clock())
+            await asyncio.sleep(0.4)
+
+        is_led.set()
+        running = asyncio.ensure_future(showings.run(show, is_led, 2))
+        await asyncio.gather(*map(showings.watching(asyncio.sleep), [0.2, 0.3, last_s]))
+        ended_s = clock()
+        assert await showings.has_one(lambda: clock() - 2) == is_fresh and clock() == ended_s
+        assert len(began) == min(1 + REPEATS, 1 + int(last_s))
+        running.cancel()
+
+    simulate(scenario(), 0)

@@ -90,6 +90,16 @@ def test_other_teams_make_the_tiles_of_a_burst_and_the_bands_stay():
     assert {cut.near[0] for cut in _day_cuts(planned[0]) if not cut.kept} == helpers
 
 
+@pytest.mark.parametrize(("cells", "merge", "count"), [(10**6, 0, 1), (10**6, 1, 3), (10**7, 0, 3)])
+def test_only_its_own_work_has_a_close_cut_more_bands(cells, merge, count):
+    cuts = [FIRST, *(bytes([1, at]) for at in range(1, 12)), LAST]
+    tiles = tuple(TileEntry(*ends, Ref("day/tile", ("0",), 0, 4 * 10**6), 10**6) for ends in pairwise(cuts))
+    samples = tuple(bytes([1, at % 12]) + at.to_bytes(2) for at in range(cells // Shape().sample_stride))
+    leaves = [LeafEntry(0, Ref("day/leaf", ("0",), 0, 1), cells, samples)]
+    workers = [Worker(str(number), 1) for number in range(24)]
+    assert len(plan_bands(leaves, workers, Shape(fan_in=16), tiles, merge=merge)) == count
+
+
 def _day_cuts(band):
     marks = [(key, band.shape.sample_stride) for key, _ in band.samples]
     return Tiling(band, WHOLE_DAY, marks).cuts()

@@ -20,8 +20,8 @@ from hypersum.matrix.keys import LAST
 from hypersum.matrix.summary import Floors
 from hypersum.periods import WHOLE_DAY
 from hypersum.plan import records
-from hypersum.plan.cuts import overlapping, weight
-from hypersum.plan.edges import are_kept, choose_helpers, choose_starts
+from hypersum.plan.cuts import READ_SHARE, overlapping, weight
+from hypersum.plan.edges import are_even, choose_helpers, choose_starts
 from hypersum.plan.manifest import BandPage, Period, TileEntry
 from hypersum.plan.pages import BandSummary
 from hypersum.plan.stored import LeafEntry, Ref
@@ -220,15 +220,19 @@ class Plan:
         keys = sorted(key for at, leaf in enumerate(leaves) for key in leaf.samples[at % step :: step])
         self._new = [(key, shape.sample_stride * step) for key in keys]
         # A new cell is added twice: into its hour and into the day.
-        self._total = 2 * weight(self._new) + sum(page.weight for own in self._pages.values() for page in own)
+        stored = sum(page.weight for own in self._pages.values() for page in own)
+        self._total = 2 * weight(self._new) + stored
         size = team_size(len(workers), shape.fan_in)
         most, self._least_weight = -(-len(workers) // size), size * shape.least_task_weight
         self._count = max(1, min(most, self._total // self._least_weight))
+        # New bands cost a close its pushes and its open connections, so only its own work can call for them.
+        self._needed = min(most, (2 * weight(self._new) + stored // READ_SHARE) // self._least_weight)
         self._kept = self.day_pages if len(self.day_pages) <= most + most // 4 else ()
 
     def kept_starts(self) -> tuple[bytes, ...]:
         """Return where the day's bands begin, or nothing if they must be cut again."""
-        keeps = are_kept(self._kept, self._new, self._count, may_move=self._merge)
+        will_do = not self._merge and 2 * len(self._kept) > self._needed
+        keeps = will_do or are_even(self._kept, self._new, self._count)
         return tuple(page.lo for page in self._kept if keeps)
 
     def by_bands(self, starts: tuple[bytes, ...]) -> dict[tuple[bytes, ...], list[int]]:

@@ -18,12 +18,10 @@ BURST_SHARE = 1.5  # Of the mean band's new cells.
 MAX_HELPING_TEAMS = 4  # Helpers keep the tiles that they make, so the band's lead calls them in every round.
 
 
-def are_kept(pages: Sequence[BandPage], new: Sequence[Mark], count: int, *, may_move: bool) -> bool:
+def are_even(pages: Sequence[BandPage], new: Sequence[Mark], count: int) -> bool:
     """Whether the bands of the day's `pages` will do for a round that would have `count` of them."""
-    if not pages or (not may_move and 2 * len(pages) > count):
-        return bool(pages)
     weights = [page.stored_weight + weight(marks_within(new, page.lo, page.hi)) for page in pages]
-    return max(weights) <= MAX_KEPT_SHARE * sum(weights) / count
+    return bool(pages) and max(weights) <= MAX_KEPT_SHARE * sum(weights) / count
 
 
 def choose_starts(

@@ -19,6 +19,7 @@ from hypersum.control.rounds.compactor import Compactor
 from hypersum.control.rounds.leaf_trust import LeafTrust
 from hypersum.control.rounds.priority import Need, step_of
 from hypersum.control.rounds.rebuild_steps import Drafts, Steps
+from hypersum.control.rounds.showings import Showings
 from hypersum.control.rounds.sifter import sift_day
 from hypersum.control.rounds.stand_ins import StandIns
 from hypersum.control.state import events
@@ -58,7 +59,7 @@ TRIES_AT_ONCE = 4  # After a band fails. Each keeps the pieces that were counted
 LEAD_TRIES = 4
 CACHED_DAYS = 4
 OPENINGS_KEPT = 8  # Of the last rounds.
-SHOWN_S = 2.0  # Copies that were shown as a round began needn't be shown again, if it ends this soon.
+SHOWN_S = 2.0  # Copies that were shown beside a round needn't be shown again, if it ends this soon.
 EARLY_S = 2.0  # From the start of an early round, which then stops waiting for a request.
 
 
@@ -93,6 +94,7 @@ class Running:
     is_early: bool = False  # It has begun with a close's last receipt, and expects to be asked for.
     asked: asyncio.Event = field(default_factory=asyncio.Event)
     is_led: asyncio.Event = field(default_factory=asyncio.Event)  # As in `Round`.
+    showings: Showings = field(default_factory=Showings)
     compactions: list[Compaction] = field(default_factory=list)
     gives_way: bool = False  # Its merges may take far longer than a publication would to add its cells again.
     is_step: bool = False  # It stops short of the day's receipts.
@@ -195,41 +197,32 @@ class Runner:
             self._failures[day].afresh = not afresh
             raise
 
-    @contextmanager
-    def _showing(self, running: Running) -> Iterator[asyncio.Future[float]]:
-        """No task reads the old tiles, so before a publication the nodes show that they have them.
+    def _fresh_since_s(self) -> float:
+        return max(monotonic() - SHOWN_S, self._term.disturbed_s)
 
-        That goes on beside the round, which hears of each copy of its own blobs. Yield when they last did.
-        """
-
-        async def show(day: Day) -> float:
-            may_publish = running.awaited or running.is_early or day.publication
-            is_afresh = running.rebuilds or day.retracting
-            if may_publish and day.newest and not is_afresh and day.day not in self._failures:
-                await running.is_led.wait()
-                with suppress(Unavailable, NotFound, Corrupt, TimeoutError):
-                    async with asyncio.timeout(SHOWN_S):
-                        asked_s = monotonic()
-                        await self.require_copies(day)
-                        return asked_s
-            return -inf
-
-        try:
-            yield (showing := asyncio.ensure_future(show(running.day)))
-        finally:
-            showing.cancel()
+    async def _show(self, running: Running) -> None:
+        day = running.day
+        may_publish = running.awaited or running.is_early or day.publication
+        is_afresh = running.rebuilds or day.retracting
+        if may_publish and day.newest and not is_afresh and day.day not in self._failures:
+            await running.showings.run(partial(self.require_copies, day), running.is_led, SHOWN_S)
 
     async def run(self, running: Running, new_id: Callable[[], str]) -> None:
         """Return once the day has a new snapshot or draft, or one that seemed damaged is found whole."""
+        showing = asyncio.ensure_future(self._show(running))
+        try:
+            await self._run(running, new_id)
+        finally:
+            showing.cancel()
+
+    async def _run(self, running: Running, new_id: Callable[[], str]) -> None:
         state, index, name = self._state, self._index, running.day.day
         failure = self._failures.get(name) or Failure()
         if failure.damaged and not (failure.afresh or running.day.is_behind or running.day.awaited):
             with self._or_afresh(name, afresh=False):
                 return await self.require_copies(running.day)
         afresh, layout = failure.afresh or running.rebuilds or running.day.retracting, state.layout
-        with self._showing(running) as showing:
-            round_, new, contents = await self._add(running, new_id)
-            shown_s = await showing
+        round_, new, contents = await self._add(running, new_id)
         if running.is_early and not running.is_step:
             await wait_at_most(running.asked, running.started_s + EARLY_S - monotonic())
         if running.rebuilds and running.is_step:
@@ -252,8 +245,8 @@ class Runner:
         unsigned = day.unsigned(sorted(taps), at_cutoff=at_cutoff, sent_since=sent_since)
 
         async def show() -> None:
-            is_fresh = shown_s > max(monotonic() - SHOWN_S, self._term.disturbed_s)
-            if (publishes and not is_fresh) or failure.damaged or running.salvage:
+            has_fresh = partial(running.showings.has_one, self._fresh_since_s)
+            if failure.damaged or running.salvage or (publishes and not await has_fresh()):
                 with self._or_afresh(name, afresh=afresh):
                     await require_whole(self._term, name, contents)
 
@@ -445,7 +438,7 @@ class Runner:
                         earlier,
                         new,
                         self.workers(),
-                        small.leading(lead),
+                        running.showings.watching(small.leading(lead)),
                         merge=merge,
                         compactions=running.compactions,
                         relists=afresh and bool(day.credits),
