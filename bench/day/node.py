@@ -32,7 +32,7 @@ class OwnNode:
     @property
     def pid(self) -> int | None:
         """The process that an earlier step or run started, if that is still this node."""
-        with suppress(OSError):
+        with suppress(OSError, ValueError):  # The file is empty while it is being written.
             pid = int(self._pid_file.read_text())
             if bytes(self._machine.data) in Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0"):
                 return pid
