@@ -5,10 +5,11 @@ import errno
 import logging
 import random
 import shutil
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from types import SimpleNamespace
 from unittest.mock import patch
 from zlib import crc32
 
@@ -20,6 +21,7 @@ from hypersum.control.state.capacities import Capacities
 from hypersum.control.state.fullness import LIKE_SIZE
 from hypersum.errors import Unavailable
 from hypersum.node.label import declare_new
+from hypersum.node.tenure import place_of
 from hypersum.protocol import api
 from hypersum.protocol.api.nodes import Seat
 from hypersum.protocol.config import ClusterConfig, Control, Settings
@@ -31,6 +33,7 @@ from tests.simulation.machines import Running, on_network
 from tests.simulation.network import CATALOG, Network, Records
 
 CAPACITY = 2**30
+NO_USAGE = SimpleNamespace(ru_maxrss=0, ru_utime=0.0, ru_stime=0.0)
 STRIPED = 900  # Packets in a file that is large enough for a stripe.
 PIECE_BYTES = 2**17  # So that small files have stripes too.
 
@@ -105,6 +108,10 @@ class Site:
         stack.enter_context(patch.multiple("os", fsync=lambda _: None, fdatasync=lambda _: None))
         stack.enter_context(patch("shutil.disk_usage", self._disk_usage))
         stack.enter_context(patch("hypersum.node.storage.volume_of", self._volume_of))
+        # Real times of birth and real usage would reach the records, whose sizes move the schedule.
+        places = defaultdict(lambda: f"{len(places):016x}")
+        stack.enter_context(patch("hypersum.server.node.place_of", lambda folder: places[place_of(folder)]))
+        stack.enter_context(patch("resource.getrusage", lambda _: NO_USAGE))
         # Scenarios size their disks once they know how much is on them. So that loss of room isn't one.
         self.sizes_late, self._sizes, note = True, Counter(), Capacities.note
         stack.enter_context(patch.object(Capacities, "note", lambda *a: (self._resize(a[0]), note(*a))))

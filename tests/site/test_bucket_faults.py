@@ -15,6 +15,7 @@ from hypersum.archive.reading import Archive
 from hypersum.client.cluster import Cluster
 from hypersum.client.net.threads import meanwhile
 from hypersum.errors import Unavailable
+from hypersum.protocol import api
 from hypersum.server import archived
 from tests.client.commands import cells_of, wait_for
 from tests.site.archives import Site, is_sound
@@ -154,7 +155,7 @@ def test_nodes_read_an_expired_day_through_faults_and_a_silent_bucket_stops_no_o
         assert cells_of(site.store, old) == cells
     faults[:] = [lambda _: "go silent"]
     with pytest.raises(Unavailable, match="can't read the archive"):
-        Cluster(site.store, patience_s=5).manifest(old)
+        Cluster(site.store).call(api.FindManifest(old), final_errors=(Unavailable,))  # The first reply.
     for _ in range(archived.THREADS):  # Each leaves one of the node's threads waiting.
         meanwhile(partial(Cluster(site.store, patience_s=1).manifest, old)).add_done_callback(ended.append)
     wait_for(lambda: len(ended) == archived.THREADS, "the readers give up")
