@@ -72,12 +72,26 @@ A later version of a life must have every file of the one before, or it begins a
 Two of nine seeds of a day's life found that this wasn't enough. A second archive had missed the retraction, and got the day again two lives later. Its readers were refused, since the old life might have replaced the new one's files. So a word now notes the life in which it was said, which shows the order.
 `archive --withdraw` is one more verdict, on every life of a day. It is for a wrong day whose captures are gone.
 
+## What the other history has acknowledged
+
+An upload that equals a counted file is acknowledged without a receipt, so a restore that offers only receipts again forgot it ([E1102](bugs/E1102.md), [N1201](bugs/N1201.md)).
+
+| Option | Outcome |
+| --- | --- |
+| Offer the other history's receipt again | Not enough by itself. The retraction deletes the capture within seconds, and often every copy |
+| **Let the history that has the file stand, while the other still keeps a snapshot from before they parted** | Chosen. Its matrix has the packets even without the capture. Past `keep_versions_s` the receipt is offered again |
+| After an `--undo`, always count the file | It loses nothing, but counts a file that nobody has sent again |
+| Note each file that its own tap repeats | Exact, but a folder that is sent twice would double the day's keys for good |
+| **Note each tap's last repeat in a day** | Chosen. One key, which a repeat writes again. A repeat of another file makes the retracted one count, which is the safe side |
+
+A first version still asked for the retraction's rebuild, as it does for any other history's, and that needs the very capture that has gone.
+
 ## What is left
 
 - A sifting is one round, with 25 leaves for each tile of the table. It has not been run on a full day. In a folder, one process makes those leaves.
 - An open day is added up again in one round, without steps.
 - If two histories have both served, and the one that stands has the file and can't be added up without it, the day is only marked as doubtful.
-- It is a premise that a file whose last word is `--undo` may count: if a history that never heard of the retraction still has it, no program can tell that from its having been sent there again and acknowledged, so it stays until it is retracted once more.
+- After an `--undo`, a file that another history still has stays if its tap has repeated any file of that day there, or if that history's later captures have expired: see [N1201](bugs/N1201.md).
 
 ## Changed tests
 

@@ -47,8 +47,8 @@ class RetractionJudge(RestoreJudge):
         self.require(file is WRONG and isinstance(error, Copy), "P2", error)
 
 
-async def started(zones="abca"):
-    settings = Settings(audit_every_s=1, give_up_node_s=10**6)
+async def started(zones="abca", **more):
+    settings = Settings(audit_every_s=1, give_up_node_s=10**6, **more)
     cluster = Restored([*FILES, WRONG, FORK], zones, settings, piece_bytes=1024, judge=RetractionJudge)
     await cluster.start_all()
     return cluster
@@ -263,7 +263,7 @@ def held_up():
 
 async def undo(cluster, *names):
     ids = tuple(file.id for file in await cluster.ask(api.ListRetracted(DAY)) if file.name in names)
-    return await cluster.ask_once(api.Retract(DAY, ids, undo=True))
+    return await cluster.ask(api.Retract(DAY, ids, undo=True))
 
 
 @pytest.mark.parametrize("way_out", ["undo", "salvage"])
@@ -335,19 +335,66 @@ def test_nothing_takes_an_equal_file_that_came_after_a_retraction_was_called_off
     simulate(scenario(), 0)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="E1102: the history that stands has let the capture go")
-def test_nor_one_that_only_the_other_history_knew_of_once_the_retraction_has_ended():
+async def parted(retracts, own, other, *, shared=(), is_pruned=False):
+    """One history retracts the wrong file, and then does `own`. The other does `other`. Both had that file."""
+    cluster = await started("abc" * 3, keep_versions_s=1 if is_pruned else 10**6)
+    cluster.judge.require, cluster.judge.on_ack, fork = lambda *_: None, lambda *_: None, Fork(cluster)
+    await fork.true_history([WRONG, FILES[0]], *shared)
+    for name, then in ("true", fork.side_history), ("side", fork.restore):
+        if name == retracts:
+            await reach(cluster, await ask_to_retract(cluster))
+        for step in own if name == retracts else other:
+            await (undo(cluster, WRONG.name) if step == "undo" else publish(cluster, [step], DAY))
+        await asyncio.sleep(30)  # What the history no longer needs is deleted.
+        await then()
+    await asyncio.sleep(30)
+    return cluster
+
+
+@pytest.mark.parametrize(
+    ("retracts", "state", "takes_more"),
+    [
+        ("true", "kept", False),
+        ("true", "pruned", True),
+        ("true", "expired", True),
+        ("side", "kept", False),
+        ("side", "kept", True),
+        ("side", "expired", False),
+    ],
+)
+def test_nor_one_that_only_the_other_history_knew_of_once_the_retraction_has_ended(
+    retracts, state, takes_more
+):
     async def scenario():
-        cluster = await started("abc" * 3)
-        cluster.judge.require, fork = lambda *_: None, Fork(cluster)
-        cluster.judge.on_ack = lambda *_: None
-        await fork.true_history([WRONG, FILES[0]])
-        await reach(cluster, await ask_to_retract(cluster))
-        await fork.side_history()
-        assert (await cluster.send(MISNAMED)).duplicate
-        await fork.restore()
-        await asyncio.sleep(20)
+        more = FILES[1:3] * takes_more
+        shared = [api.Delete(DAY, captures_only=True)] * (state == "expired")
+        steps = more[:1], [MISNAMED, *more[1:]]
+        cluster = await parted(retracts, *steps, shared=shared, is_pruned=state == "pruned")
+        assert await packets(cluster) == 305 + 5 * len(more)
+        assert "another file rests on" in cluster.judge.day(DAY).called_off
+
+    simulate(scenario(), 0)
+
+
+def test_if_the_retraction_has_deleted_all_that_was_left_of_it_the_day_waits_and_names_it():
+    async def scenario():
+        cluster = await parted("side", [], [MISNAMED], is_pruned=True)  # The four never had a copy.
+        status = await cluster.ask(api.GetDay(DAY))
+        assert status.packets == 305 and WRONG.name in status.waiting_for
+        await cluster.send(MISNAMED)
         assert await packets(cluster) == 305
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("is_sent_again", [False, True], ids=["not sent again", "sent again"])
+@pytest.mark.parametrize("retracts", ["true", "side"])
+def test_after_an_undo_it_counts_only_if_some_history_has_had_it_again(retracts, is_sent_again):
+    async def scenario():
+        other = [WRONG] * is_sent_again + [FILES[1]]
+        cluster = await parted(retracts, ["undo"], other, is_pruned=not is_sent_again or retracts == "true")
+        assert await packets(cluster) == 10 + 300 * is_sent_again
+        assert (await cluster.send(WRONG)).new_packets == 300 * (not is_sent_again)
 
     simulate(scenario(), 0)
 

@@ -1,7 +1,7 @@
-"""The files that were acknowledged as equal to another tap's. Those get no receipt, and their bytes go.
+"""The files that were acknowledged as equal to a counted one. Those get no receipt, and their bytes go.
 
-Their taps may remove them, so the other's capture is their only copy. A retraction must not take that
-unless the operator says so. See journal/retractions.md.
+Their taps may remove them, so the counted capture is their only copy. A retraction must not take that from
+another tap unless the operator says so, nor from its own once it is undone. See journal/retractions.md.
 """
 
 from collections import defaultdict
@@ -12,21 +12,29 @@ from msgspec import Struct
 from hypersum.plan import records
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Receipt, Segment
+from hypersum.plan.retracted import Retracted
 
 PREFIX = "equal/"
 
 
 class Equal(Struct, frozen=True, gc=False):
-    """One such file in one day, however many appends it has."""
+    """One such file in one day, however many appends it has. A tap's repeats of its own files share one."""
 
     tap: str
     name: str
     first_tap: str  # Which had sent it already.
-    file: bytes  # Its `sure_file`.
+    file: bytes  # Its `sure_file`, or nothing for repeats. Their `name` is then the id of the last upload.
 
     @property
     def origin(self) -> str:
         return f"{self.tap}/{self.name}"
+
+    def needs(self, word: Retracted) -> bool:
+        """Whether it may rest on the file of an operator's last word, and that hasn't given it up."""
+        if self.tap == self.first_tap:
+            return self.tap == word.tap and not word.stands
+        is_given_up = word.stands and self.origin in word.given_up
+        return self.file in (word.start, *word.identities) and not is_given_up
 
 
 class Equals:
@@ -38,20 +46,36 @@ class Equals:
             self._days[key.split("/")[1]][key] = records.decode(entries[key], Equal)
 
     def note(self, day: str, ledger: Ledger, segment: Segment) -> dict[str, bytes]:
-        """Note an acknowledged segment, if another tap has its receipt. Return what the catalog lacks."""
-        if (at := ledger.index_of(segment.key)) is None or ledger.receipts[at].sender == segment.tap:
+        """Note an acknowledged segment, if another upload has its receipt. Return what the catalog lacks."""
+        if (at := ledger.index_of(segment.key)) is None:
             return {}
-        one = Equal(segment.tap, segment.name, ledger.receipts[at].sender, segment.sure_file)
+        receipt = ledger.receipts[at]
+        if is_repeat := receipt.sender == segment.tap:
+            # Only a restore reads those, and a `build` folder has none.
+            if not segment.stored or (receipt.segment.upload == segment.upload and not receipt.resent):
+                return {}
+            one = Equal(segment.tap, segment.upload, segment.tap, b"")
+        else:
+            one = Equal(segment.tap, segment.name, receipt.sender, segment.sure_file)
         key = f"{PREFIX}{day}/{records.digest(records.encode((one.tap, one.first_tap, one.file))).hex()}"
-        return {key: records.encode(one)} if self._days[day].setdefault(key, one) is one else {}
+        if key in self._days[day] and not is_repeat:
+            return {}
+        self._days[day][key] = one
+        return {key: records.encode(one)}
+
+    def _of_others(self, day: str) -> list[Equal]:
+        return [one for one in self._days.get(day, {}).values() if one.tap != one.first_tap]
 
     def resting_on(self, day: str, receipts: Iterable[Receipt]) -> list[Equal]:
-        """Return the files that would go with some of a day's receipts."""
+        """Return the other taps' files that would go with some of a day's receipts."""
         files = {(one.sender, one.segment.sure_file) for one in receipts}
-        return [one for one in self._days.get(day, {}).values() if (one.first_tap, one.file) in files]
+        return [one for one in self._of_others(day) if (one.first_tap, one.file) in files]
+
+    def need(self, day: str, word: Retracted) -> bool:
+        return any(one.needs(word) for one in self._days.get(day, {}).values())
 
     def has_any(self, day: str) -> bool:
-        return bool(self._days.get(day))
+        return bool(self._of_others(day))
 
     def forget(self, day: str) -> list[str]:
         """Drop a day's notes, and return the prefixes that the catalog is to delete."""

@@ -106,6 +106,6 @@ async def owe_after_restore(index: DayIndex, now_s: float) -> None:
             index.put(owing(day, now_s))
         except HypersumError as error:
             log.error("%s has a retracted file again: %s", name, error)
-            if day.retracting or not (day.called_off or day.awaited):
+            if day.retracting or not (day.called_off or day.rebuild > day.last_version):
                 day = day.without_recount("a restore has found that another file rests on a retracted one")
             index.put(replace(day, doubtful=day.doubtful or not is_separable))

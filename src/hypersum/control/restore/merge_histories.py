@@ -13,8 +13,9 @@ from msgspec.structs import replace
 
 from hypersum.control.restore.histories import History, common_past
 from hypersum.control.restore.old_keys import OLD
-from hypersum.control.restore.reoffer import PUBLISHED, orphan_key
+from hypersum.control.restore.reoffer import NEEDED, PUBLISHED, orphan_key
 from hypersum.control.restore.spill import Layer, days_in, receipts_in
+from hypersum.control.restore.unheard_words import OF_WORDS, Words
 from hypersum.control.state.incomplete_days import DOUBT, ENDED, UNHEARD, Doubt
 from hypersum.control.state.tables import GROUPS, TAPS, TAPS_SET, TOKENS, under
 from hypersum.control.state.unexplained_blobs import unexplained_entries
@@ -40,6 +41,7 @@ class _Version:
     history: History
     entries: Mapping[str, bytes]
     common: Mapping[str, bytes]  # Those that all the histories once had.
+    words: Words
 
     @cached_property
     def day(self) -> Day:
@@ -155,8 +157,27 @@ class _Version:
         # And it archives its receipts when it compacts appends, which the other may still name.
         rests = (other.day.archived or self.day.archived or other.day.unkept) and not other.is_unique(self)
         is_same_life = self.day.first_received_s == other.day.first_received_s
-        has_pruned = min(map(_epoch, self.day.snapshots)) > (self.parted_from(other) or 0)
+        has_pruned = self.has_pruned(other)
         return other.is_unchanged or bool(rests and is_same_life and has_pruned and self.history.is_present)
+
+    def has_pruned(self, other: "_Version") -> bool:
+        """Whether it has let go of every snapshot from before they parted."""
+        return min(map(_epoch, self.day.snapshots), default=0) > (self.parted_from(other) or 0)
+
+    def has_right_files(self, other: "_Version") -> bool:
+        """Whether only it has, or only it lacks, a file as the operator's words on it require.
+
+        The other's receipts from before they parted aren't offered again, so it had better be the base.
+        """
+        is_alike = self.shares_deletion(other) and not (self.day.off_site or other.day.off_site)
+        if not (is_alike and self.sound and self.history.told) or other.is_unique(self):
+            return False
+        if other.words.needed_of(self.words):
+            return False
+        if self.words.needed_of(other.words):  # Its matrix has the file even if the capture has gone.
+            return not other.has_pruned(self)
+        has_undone = any(not word.stands for word in self.words.unheard_by(other.words))
+        return has_undone and self.day.retractions > other.day.retractions
 
     def has_withdrawn(self, tap: str, signer: "_Version") -> bool:
         """Whether its last word on a tap is a withdrawal that the other's sign-off may not have followed."""
@@ -247,14 +268,17 @@ def merge(found: Sequence[History], commit: int) -> Merged:
     words = retractions.reconciled([history.entries for history in found])
     merged |= {key: records.encode(word) for key, word in words.items()}
     result, common_days = Merged(merged, {}, []), _by_day(shared)
+    last_words = retractions.by_day({k: v for k, v in merged.items() if k.startswith(retractions.PREFIX)})
+    common_words, *own_words = (_by_day(one.entries, OF_WORDS) for one in (common, *found))
     own_days = [
         {name: dict[str, bytes]() for name in days_in(one.layers)} | _by_day(one.entries) for one in found
     ]
     for name in dict.fromkeys(name for days in own_days for name in days):
         once = {**common_days.get(name, {}), **receipts_in(common.layers, name)}
+        known = common_words.get(name, {}), last_words.get(name, {})
         versions = [
-            _Version(name, history, entries, once)
-            for history, days in zip(found, own_days, strict=True)
+            _Version(name, history, entries, once, Words(said.get(name, {}), *known))
+            for history, days, said in zip(found, own_days, own_words, strict=True)
             if (entries := {**days.get(name, {}), **receipts_in(history.layers, name)})
         ]
         if versions:
@@ -295,10 +319,10 @@ def _writers_set(found: Sequence[History], common: Mapping[str, bytes]) -> Itera
             yield tap.name, tap.writers
 
 
-def _by_day(entries: Mapping[str, bytes]) -> dict[str, dict[str, bytes]]:
+def _by_day(entries: Mapping[str, bytes], prefixes: tuple[str, ...] = OF_DAYS) -> dict[str, dict[str, bytes]]:
     days: dict[str, dict[str, bytes]] = {}
     for key, value in entries.items():
-        if key.startswith(OF_DAYS):
+        if key.startswith(prefixes):
             days.setdefault(key.split("/")[1], {})[key] = value
     return days
 
@@ -310,6 +334,7 @@ def _base(versions: Sequence[_Version]) -> _Version:
         ends_it = other.has_deleted(base) and other.parted_from(base) != 0
         is_better = other.sound and not base.sound and not base.day.publication
         is_ahead = other.outweighs(base) or other.succeeds(base) or other.has_reopened(base)
+        is_ahead = other.has_right_files(base) or (is_ahead and not base.has_right_files(other))
         if (ends_it or is_better or is_ahead) and not base.has_deleted(other):
             base = other
     return base
@@ -325,6 +350,8 @@ def _merge_day(base: _Version, versions: Sequence[_Version], commit: int) -> dic
     for number, version in enumerate(versions):
         if version is not base or not base.sound:
             merged |= _orphans(version, base, number)
+        if version is not base and not base.has_deleted(version):
+            merged |= _needed(version, base, number)
         # The first one's matrix too may be all that is left of a capture, if that has been lost.
         gave_way = version is versions[0] and version.has_added_up(base) and not base.has_deleted(version)
         if version is not base and (version.is_unique(base) or gave_way) and version.history.told:
@@ -358,9 +385,11 @@ def _merge_day(base: _Version, versions: Sequence[_Version], commit: int) -> dic
             day = _with_columns(day, [v.day.newest for v in alive if v.day.newest])
     elif any(v.day.publication or (v.day.requested and not v.day.unasked) for v in heard + anew):
         merged[PUBLISHED + day.day] = b""
-    recounted = [version.day for version in heard if version.has_recounted(base)]
+    # The rebuild of a retraction that doesn't stand would need the capture that it has let go.
+    heeded = [version for version in heard if not base.words.needed_of(version.words)]
+    recounted = [version.day for version in heeded if version.has_recounted(base)]
     if day.receipts and (
-        recounted or any(v.day.rebuild > max(v.day.last_version, day.rebuilt) for v in heard)
+        recounted or any(v.day.rebuild > max(v.day.last_version, day.rebuilt) for v in heeded)
     ):
         if day.keeps_all and all(other.keeps_all for other in recounted):
             day = replace(day, rebuild=last_version + 1)
@@ -454,6 +483,19 @@ def _orphans(loser: _Version, base: _Version, number: int) -> Iterator[tuple[str
             wanted = True
         if wanted:
             yield orphan_key(key, value, since, had, number), value
+
+
+def _needed(loser: _Version, base: _Version, number: int) -> Iterator[tuple[str, bytes]]:
+    """Yield the records that may have receipts which the base has retracted, and an upload rests on."""
+    if not (files := loser.words.needed_of(base.words)):
+        return
+    for key, value in loser.entries.items():
+        if key.startswith(layout.DAYS) or (
+            key.startswith(layout.RECEIPTS)
+            and not key.startswith(layout.shares_prefix(loser.name))
+            and any(file.includes(records.decode(value, Receipt).segment) for file in files)
+        ):
+            yield orphan_key(key, value, 0, 0, number) + NEEDED, value
 
 
 def _start_of(day: Day) -> Day:

@@ -33,6 +33,7 @@ log = logging.getLogger(__name__)
 
 ORPHANS = "orphan/"  # Before the key of a day's record that lost to another history's.
 PUBLISHED = f"{ORPHANS}published/"  # Before a day that some history had published, or was asked to.
+NEEDED = "-needed"  # After a key of whose receipts only those count that `unheard_words.py` finds.
 RETRY_S = 1.0
 STUCK_S = 20.0  # Longer than a node's restart, or a pause that it comes back from.
 
@@ -163,7 +164,7 @@ class Orphans:
 
     def _bounds(self, key: str) -> tuple[int, int]:
         """Release 0.5.0 may have left this restore half done, and its keys have none."""
-        day, bounds = _side_of(key)
+        day, bounds = _side_of(key.removesuffix(NEEDED))
         least, had, *_ = map(int, bounds.split("-")) if bounds else (self._index.day(day).deleted, 0)
         return least, had
 
@@ -185,11 +186,14 @@ class Orphans:
         # That release took the deletion with the higher number, which need not have come after them.
         if not marked and any(0 < receipt.epoch < least for receipt in receipts):
             self._doubt(_day_of(key))
+        name = _day_of(key)
+        words = self._index.retractions.of(name) if key.endswith(NEEDED) else ()
+        needed = [word for word in words if self._index.equals.need(name, word)]
         # Void receipts have no day, nor have those of format 1 that added nothing.
         return [
             _Orphan(key, r.segment, at < expired, r.other_days, bool(r.compacts_from))
             for at, r in enumerate(receipts)
-            if r.segment.days
+            if r.segment.days and (not words or any(word.includes(r.segment) for word in needed))
             if (r.epoch >= least and at >= had) or (at >= expired and await self._may_heal(r))
         ]
 
@@ -210,7 +214,8 @@ class Orphans:
     async def _admit(self, orphan: _Orphan) -> None:
         segment, index = orphan.segment, self._index
         [day] = segment.days
-        if any(file.includes(segment) for file in index.retractions.standing(day)):
+        words = (word for word in index.retractions.standing(day) if word.includes(segment))
+        if any(not index.equals.need(day, word) for word in words):
             return
         at = (ledger := await index.ledger(day)).index_of(segment.key)
         # One that the day has already may have healed a loss, so its bytes must not be dropped.
