@@ -298,3 +298,17 @@ def test_an_early_copy_that_comes_last_hides_no_day_that_its_file_has_lost():
 
     packets = link(1200, start_us=MIDNIGHT_US - 60 * US)
     with_days(scenario)
+
+
+@pytest.mark.parametrize("size", [1200, 600, 250], ids=["whole", "parted at midnight", "followed"])
+def test_a_file_is_no_refill_if_a_merge_that_begins_as_it_does_has_filled_its_deleted_day(size):
+    async def scenario(days):
+        await follow(days, packets, size)
+        await days.forget(DAYS[1])
+        await days.send(wire.pcap(both := merged(packets, link(1200, 1, MIDNIGHT_US - 60 * US)[900:])))
+        with pytest.raises(Copy):
+            await days.send(wire.pcap(packets))
+        await require_all(days, both)
+
+    packets = link(1200, start_us=MIDNIGHT_US - 60 * US)
+    with_days(scenario)
