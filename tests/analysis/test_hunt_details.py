@@ -95,5 +95,5 @@ def test_a_usual_minute_is_not_claimed_of_days_that_have_lost_theirs(folder, fou
     whole = View.lack
     monkeypatch.setattr(View, "lack", lack)
     (flood,) = (one for one in news(open_source(folder), site=HOME) if one.address == SPLIT)
-    assert "on earlier days, in the minutes that those still keep;" in flood.why
+    assert "on earlier days, going by the hours where minutes have gone;" in flood.why
     assert "on earlier days;" in found[SPLIT].why

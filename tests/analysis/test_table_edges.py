@@ -90,14 +90,46 @@ def test_a_drill_that_may_not_read_captures_waits_for_the_table(monkeypatch):
         assert [(row["src"], row["packets"]) for row in found.rows] == [("10.0.0.1", 7)]
 
 
-@pytest.mark.xfail(reason="D1102: a thinned day has no baseline by minute for a quiet subnet")
-def test_a_routine_burst_is_no_flood_beside_thinned_days():
-    days, store = [f"2027-01-0{number}" for number in range(1, 5)], Tables()
-    for day in days:
-        own = [fact(180, "80.0.0.1", f"10.1.1.{at}", 30, day=day) for at in range(200)]
-        is_old = day != days[-1]
-        store.add(own, without=["quiet minutes"] * is_old, has_minutes=lambda _, is_old=is_old: not is_old)
-    assert [one for one in news(store, days[-1]) if one.kind == "flood"] == []
+def floods(facts_of, days, thinned):
+    """Return those of the last of so many days, of which the first few are `thinned`."""
+    store = Tables()
+    for age in reversed(range(days)):
+        day, is_old = f"2027-01-0{days - age}", days - age <= thinned
+        own = [fact(0, "80.0.0.9", "10.9.0.1", 20_000, day=day), *facts_of(day, age)]
+        store.add(
+            own,
+            without=["quiet minutes"] * is_old,
+            has_minutes=lambda one, is_old=is_old: not is_old or one is own[0],  # noqa: B023
+        )
+    return [one.address for one in news(store, day) if one.kind == "flood"]
+
+
+def burst(day, hosts, packets, sources=1):
+    pairs = ((host, source) for host in range(hosts) for source in range(sources))
+    return [fact(180, f"80.0.0.{source}", f"10.1.1.{host}", packets, day=day) for host, source in pairs]
+
+
+@pytest.mark.parametrize(("days", "thinned", "every"), [(4, 3, 1), (8, 1, 7)], ids=["daily", "weekly"])
+@pytest.mark.parametrize("shape", [(200, 30), (1, 30, 100)], ids=["subnet", "host"])
+def test_a_routine_burst_is_no_flood_beside_thinned_days(shape, days, thinned, every):
+    assert floods(lambda day, age: [] if age % every else burst(day, *shape), days, thinned) == []
+
+
+def test_nor_is_one_that_is_too_small_for_their_hours_to_show():
+    assert floods(lambda day, _: burst(day, 1, 4, 100), 4, 3) == []
+
+
+@pytest.mark.parametrize(("days", "thinned"), [(4, 3), (8, 1)])
+def test_a_minutes_flood_still_stands_out_of_a_thinned_days_steady_hours(days, thinned):
+    def facts_of(day, age):
+        steady = [fact(180 + at % 60, "80.0.1.1", f"10.1.1.{at}", 40, day=day) for at in range(240)]
+        return steady + burst(day, 200, 30) * (not age)
+
+    assert floods(facts_of, days, thinned) == ["10.1.1.0/24"]
+
+
+def test_one_thinned_day_hides_no_small_flood_of_a_quiet_host():
+    assert floods(lambda day, age: burst(day, 1, 4, 100) * (not age), 8, 1) == ["10.1.1.0"]
 
 
 def test_new_links_without_opens_keep_their_bytes_in_a_roll_up():

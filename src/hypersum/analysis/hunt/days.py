@@ -74,6 +74,11 @@ class Day:
         return self.has_table and not self.view.lack("minutes") and table.has_minutes(self.view.selection)
 
     @cached
+    def is_thinned(self) -> bool:
+        """Whether its quiet destinations' minutes have gone, so that only the rows have their hours."""
+        return self.has_minutes and bool(self.view.lack("quiet minutes"))
+
+    @cached
     def measures(self) -> frozenset[Measure]:
         if not self.has_table:
             return OF_LINKS | {Measure.BYTES} if self.has_bytes else OF_LINKS
@@ -115,9 +120,7 @@ class Day:
         whole = self.view.whole(self.name)
         cells = (whole.periods[WHOLE_DAY].cells or 0) if WHOLE_DAY in whole.periods else 0
         sections = [own.minutes if own.by_destination and self.has_minutes else own for own in LINKS]
-        # Quiet destinations' minutes may have gone, and then only the rows have their hours.
-        is_thinned = self.has_minutes and bool(self.view.lack("quiet minutes"))
-        sections = [*sections[2 * only_received :], *LINKS[2:] * is_thinned]
+        sections = [*sections[2 * only_received :], *LINKS[2:] * self.is_thinned]
         layers = self._layers()
         parts: Any = [[(page.period, page.choice) for page in layer] for layer in layers]
         made_of = LAYOUT, EDITION, list(UNITS.values()), inside, sections, self.view.selection.filter, parts
@@ -138,7 +141,7 @@ class Day:
             hosts, floors = (first := surveyed(section, Survey(inside, most))).lacking(MOST)
             more = surveyed(section, Survey(inside, MOST, tuple(floors.tolist())), hosts)
             found = first.completed(more, MOST)
-            if is_thinned and section not in LINKS[:2]:
+            if self.is_thinned and section not in LINKS[:2]:
                 return found.only(BY_MINUTE if section.has_minutes else self.measures - BY_MINUTE)
             return found
 

@@ -14,6 +14,7 @@ import numpy as np
 
 from hypersum.analysis.hunt.episodes import ONGOING_DAYS, episodes, goes_on, is_early
 from hypersum.analysis.hunt.measures import (
+    BY_MINUTE,
     DAY,
     HOST,
     HOST_INSIDE,
@@ -32,6 +33,7 @@ from hypersum.analysis.hunt.measures import (
     address_of,
     subnets,
 )
+from hypersum.analysis.hunt.thinned_days import lost_peaks
 from hypersum.analysis.shared.addresses import Words
 from hypersum.forks import cached
 from hypersum.periods import HOURS
@@ -73,6 +75,7 @@ class Past:
     profile: Profile
     age: int  # In days before the hunted one.
     heard: Marks  # Its hours that were captured, and are over.
+    is_thinned: bool = False  # It has only its busy destinations' minutes.
 
 
 @dataclass(frozen=True)
@@ -148,6 +151,13 @@ class Series:
         self.sizes = sizes[self.places].astype(float)  # [key, day, hour or day]
         cuts = np.array([day.profile.cuts[self.sorts] for day in days]).T[:, :, None]
         self.bounds = np.where((self.places < 0)[:, :, None], cuts * self.unit, self.sizes)
+        thinned = [at for at, day in enumerate(days) if at and day.is_thinned and measure in BY_MINUTE]
+        for at in thinned:
+            lost = lost_peaks(
+                measure, days[0].profile, days[at].profile, is_unknown=len(thinned) == len(days) - 1
+            )
+            hunted = numbers[: len(own[0])]
+            self.bounds[hunted, at, 0] = np.maximum(self.bounds[hunted, at, 0], lost)
         # An earlier day that was captured in part would have had more in all.
         heard = np.array([day.heard for day in days])
         self.bounds[:, 1:, 1] *= max(heard.any(axis=0).sum(), 1) / np.maximum(heard[1:].sum(axis=1), 1)

@@ -70,7 +70,7 @@ class Hunt:
 
     @cached
     def writer(self) -> Writer:
-        lacks = any(old.has_minutes and old.view.lack("quiet minutes") for old in self.earlier)
+        lacks = any(old.is_thinned for old in self.earlier)
         return Writer(self.day, [*self.version, *self.narrowed], self.site.home is not None, lacks)
 
     @cached
@@ -166,7 +166,7 @@ class Hunt:
             DAYS_AT_ONCE,
         )
         ages = [(start_s(self.day.name) - start_s(day.name)) // DAY_S for day in days]
-        pasts = list(map(Past, profiles, ages, heard))
+        pasts = list(map(Past, profiles, ages, heard, (day.is_thinned for day in days)))
         if any(
             profiles[0].cuts[sort]
             for sort in range(len(profiles[0].cuts))

@@ -144,7 +144,7 @@ class Writer:
             why = (
                 f"{host + ' ' if peer and incident.kind == 'flood' else ''}{did} in {when}, {_against(event)}"
             )
-            why += ", in the minutes that those still keep" * (
+            why += ", going by the hours where minutes have gone" * (
                 measure in BY_MINUTE and self.lacks_old_minutes
             )
         if measure.is_received:
