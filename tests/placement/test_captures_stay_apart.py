@@ -1,4 +1,4 @@
-"""Machines run several nodes each. A capture's copies share one only where there are just two."""
+"""Machines run several nodes each. A capture's copies are on three, or on both of two."""
 
 import asyncio
 from contextlib import closing
@@ -9,6 +9,7 @@ import pytest
 from hypersum.control.audit.compare import Audit
 from hypersum.control.audit.room_estimates import would_make_room
 from hypersum.errors import Busy, DiskFull, HypersumError
+from hypersum.node.storage import Storage
 from hypersum.protocol import api
 from hypersum.protocol.config import Control
 from hypersum.protocol.messages import FoundCatalog, WantRoom
@@ -54,12 +55,14 @@ async def of_two(site):
     return first, second
 
 
-def test_a_live_tap_uses_a_machine_again_once_it_is_back(tmp_path):
+def test_a_live_tap_waits_for_the_second_machine_and_uses_it_once_it_is_back(tmp_path):
     async def scenario(site):
         away = await stop_one(site, await of_two(site))
         slots = (await coordinator(site)).slots
         await asyncio.sleep(10)
-        assert machines_offered(slots) == 1
+        with pytest.raises(Busy, match="too few machines are up"):
+            machines_offered(slots)
+        assert "Uploads wait until both machines are up" in (await site.health())["lost-node"]
         await site.start(*away)
         assert machines_offered(slots) == 2
 
@@ -67,28 +70,55 @@ def test_a_live_tap_uses_a_machine_again_once_it_is_back(tmp_path):
 
 
 @pytest.mark.parametrize("after_s", [0, 10])
-def test_a_file_that_is_sent_again_with_a_machine_away_keeps_its_copy_there(tmp_path, after_s):
+@pytest.mark.parametrize("file", ["new", "sent before", "lost here"])
+def test_a_file_is_acknowledged_only_on_both_of_two_machines(tmp_path, file, after_s):
     async def scenario(site):
         machines = await of_two(site)
-        await site.send(capture(DAY, 0))
-        await stop_one(site, machines)
+        await site.send(capture(DAY, int(file == "new")))
+        away = await stop_one(site, machines)
+        (blob,) = kept_captures(site)
+        for node in sound_copies(site.running)[blob] if file == "lost here" else ():
+            node.blobs()[blob].unlink()
         await asyncio.sleep(after_s)
-        await site.send(capture(DAY, 0))
-        assert await machines_holding(site) == [2]
+        sending = asyncio.ensure_future(site.send(capture(DAY, 0)))
+        await asyncio.sleep(30)
+        assert not sending.done()
+        await site.start(*away)
+        await sending
+        assert await machines_holding(site) == [2] * (1 + (file == "new"))
 
     run(scenario, tmp_path, give_up_node_s=600)
 
 
-def test_a_file_that_is_sent_again_with_a_machine_away_still_replaces_missing_copies(tmp_path):
+def test_draining_the_absent_one_of_two_machines_ends_the_wait(tmp_path):
     async def scenario(site):
-        machines = await of_two(site)
-        await site.send(capture(DAY, 0))
-        await stop_one(site, machines)
-        (blob,) = kept_captures(site)
-        for node in sound_copies(site.running)[blob]:
-            node.blobs()[blob].unlink()
+        away = await stop_one(site, await of_two(site))
+        await asyncio.gather(*map(site.drain, away))
         await site.send(capture(DAY, 0))
         assert await machines_holding(site) == [1]
+
+    run(scenario, tmp_path, give_up_node_s=600)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N1202: the journal mustn't wait for a machine")
+def test_a_receipt_is_on_three_machines_though_one_goes_just_before_its_batch_is_written(tmp_path):
+    async def scenario(site):
+        machines, save, held = await found(site, "aaa aaa aaa"), Storage.save, []
+        leader = await site.coordinator()
+        away, state = next(nodes for nodes in machines if leader not in nodes), await coordinator(site)
+
+        async def saving(storage, *given, **named):
+            if state.index.day(DAY).receipts and away[0].running:
+                site.stop(*away)
+            ref = await save(storage, *given, **named)
+            if ref.blob.startswith("journal/"):
+                held.append({storage.follower.layout.member(slot).machine for slot in ref.holders})
+            return ref
+
+        with patch.object(Storage, "save", saving):
+            sending = asyncio.ensure_future(site.send(capture(DAY, 0)))
+            await asyncio.sleep(30)
+        assert not sending.done() or min(map(len, held)) == 3
 
     run(scenario, tmp_path, give_up_node_s=600)
 

@@ -10,6 +10,7 @@ from hypersum.control.state.spreading import SpreadingRoom
 from hypersum.control.upkeep.janitor import Janitor
 from hypersum.node.storage import Storage
 from hypersum.paths import listed
+from hypersum.protocol.placement import Layout
 from hypersum.store.blob_names import new_owner
 from hypersum.store.blobs import Blobs
 from tests.placement.disks import at_risk, promised, sound_copies
@@ -189,7 +190,8 @@ def test_copies_that_had_to_share_a_machine_count_as_stored_for_a_compaction(tmp
         machines = await found(site, "aaa aaa")
         site.stop(*machines[1])
         await asyncio.sleep(15)
-        await site.fill([-1], sizes=[20])
+        with patch.object(Layout, "is_solid", Layout.is_safe):  # As earlier releases acknowledged it.
+            await site.fill([-1], sizes=[20])
         node = await site.coordinator()
         coordinator = node.host.node.election.coordinator
         (receipt,) = (await site.on(node, coordinator.index.ledger(day_after(-1)))).receipts

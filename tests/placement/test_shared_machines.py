@@ -167,7 +167,7 @@ def test_tiles_and_the_journal_stay_apart_when_nodes_refuse_them(tmp_path):
     run(scenario, tmp_path)
 
 
-@pytest.mark.parametrize(("shape", "machines_used"), [("aaa aaa", 1), ("aaa bbb ccc", 3), ("aa bb cc aa", 3)])
+@pytest.mark.parametrize(("shape", "machines_used"), [("aaa aaa", 2), ("aaa bbb ccc", 3), ("aa bb cc aa", 3)])
 def test_a_sender_is_spared_a_machine_that_it_cannot_reach_only_if_the_rest_will_do(
     tmp_path, shape, machines_used
 ):
@@ -178,6 +178,6 @@ def test_a_sender_is_spared_a_machine_that_it_cannot_reach_only_if_the_rest_will
         ((placement,),) = slots._place_runs(OpenUpload("tap", (1,), avoid=avoid))
         assert len(placement.targets) == 3
         assert len({slots._state.members[one.node].machine for one in placement.targets}) == machines_used
-        assert avoid.isdisjoint(target.node for target in placement.targets) == (len(machines) != 3)
+        assert avoid.isdisjoint(target.node for target in placement.targets) == (len(machines) > 3)
 
     run(scenario, tmp_path)

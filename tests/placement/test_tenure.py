@@ -5,12 +5,16 @@ import shutil
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from hypersum.control.state.machine import MIGRATING
+from hypersum.control.state.tables import MEMBERS
 from hypersum.errors import HypersumError
 from hypersum.node.label import NEW_DISK_FILE, declare_new
 from hypersum.node.tenure import place_of
+from hypersum.plan import records
 from hypersum.protocol import api
+from hypersum.store.catalog import seal
 from tests.placement.disks import until_exact
 from tests.placement.site import day_after, run
 from tests.simulation.loop import Process
@@ -102,6 +106,53 @@ def test_a_replaced_disk_waits_though_it_was_formatted_with_its_successor(tmp_pa
         assert await waiting(site) == ("3",) and not machine.host.node.follower.heartbeat
         await reboot(site, machine)
         assert not await waiting(site)
+
+    with patch("hypersum.server.node.place_of", lambda _: "all alike"):
+        run(scenario, tmp_path)
+
+
+def unknowable(why):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"N1203: {why}")
+
+
+async def assert_takes_nothing(site, machine):
+    held = machine.blobs()
+    await site.fill(range(-1, 2), sizes=[20])
+    assert machine.blobs() == held
+
+
+@unknowable("no earlier release noted which folder it had")
+def test_nor_does_older_data_under_the_mount_at_the_first_start_of_this_release(tmp_path):
+    async def scenario(site):
+        machine = await site_with("a copy", site)
+        site.stop(*site.machines)
+        member = records.decode(site.stored.get(key := MEMBERS + machine.id), api.Member)
+        site.stored.sealed[key.encode()] = seal(key, records.encode(replace(member, tenure=None)))
+        exchange(machine)
+        await site.start(*site.machines[:3])
+        site.boot(machine)
+        await assert_takes_nothing(site, machine)
+
+    run(scenario, tmp_path)
+
+
+@unknowable("it is just what a new node without a disk of its own is")
+def test_nor_does_a_new_node_whose_disk_has_never_been_mounted(tmp_path):
+    async def scenario(site):
+        await site.found("aaa")
+        ((machine := site.machine("a")).folder / NEW_DISK_FILE).unlink()
+        site.boot(machine)
+        await asyncio.sleep(15)
+        await assert_takes_nothing(site, machine)
+
+    run(scenario, tmp_path)
+
+
+@unknowable("it is just what the disk was a moment ago")
+def test_nor_does_an_image_of_the_whole_device(tmp_path):
+    async def scenario(site):
+        await reboot(site, machine := await site_with("a copy", site))
+        await assert_takes_nothing(site, machine)
 
     with patch("hypersum.server.node.place_of", lambda _: "all alike"):
         run(scenario, tmp_path)

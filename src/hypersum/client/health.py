@@ -305,7 +305,7 @@ def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
     # draining are counted by the audits, which say if any is lost.
     lost = [m for m in status.roster.members if m.id in status.roster.down and not m.drained]
     if lost or status.empty_disks:
-        by_machine = len(Layout(status.roster.members).machines) >= COPIES
+        by_machine = (machines := len(Layout(status.roster.members).machines)) >= COPIES
         gone = {m.machine if by_machine else m.id for m in lost if m.state == "in"}
         level = Severity.CRITICAL if len(gone) >= status.copies else Severity.WARNING
         if status.empty_disks:
@@ -338,7 +338,8 @@ def _nodes(status: api.ClusterStatus) -> Iterator[Reason]:
         if silent:
             message = f"no heartbeat from {_some(silent)}: start again, or `cluster drain` for good"
             left = {m.machine for m in Layout(status.roster.members).ring if m.id not in status.roster.down}
-            waits = ". Uploads wait until three machines are up" * (by_machine and len(left) < COPIES)
+            needed = "three" if by_machine else "both"
+            waits = f". Uploads wait until {needed} machines are up" * (0 < len(left) < min(machines, COPIES))
             yield Reason(level, "lost-node", message + waits)
     if detoured := [node for node, report in _live_reports(status).items() if report.detoured]:
         message = f"{_some(detoured)} can call the coordinator only through another node: check its network"

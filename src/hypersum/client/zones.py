@@ -38,7 +38,7 @@ def obstacle(status: api.ClusterStatus, zone: str) -> str:
 
 def _can_upload(status: api.ClusterStatus, members: list[api.Member]) -> bool:
     layout, ids = Layout(status.roster.members), {member.id for member in members}
-    return layout.zoned and layout.may_acknowledge([member for member in layout.ring if member.id in ids])
+    return layout.zoned and layout.is_solid([member for member in layout.ring if member.id in ids])
 
 
 def _others(status: api.ClusterStatus, zone: str) -> list[api.Member]:

@@ -70,7 +70,7 @@ def lost_nodes(sent: Sent, layout: Layout, down: Collection[str], copies: int) -
 def _is_safe(shards: Sequence[Kept], members: Sequence[Member], layout: Layout) -> bool:
     """A stripe's first six outlast any two machines. Second copies may help it to outlast a zone."""
     if not shards[0].sketch:
-        return layout.may_acknowledge(members)
+        return layout.is_solid(members)
     left = (
         {kept.blob for kept, member in zip(shards, members, strict=True) if member.zone != zone}
         for zone in {member.zone for member in members if layout.zoned}

@@ -106,11 +106,7 @@ class Bundles:
             )
 
         homes = [layout.members[one.node] for one in targets if layout.homes.get(one.slot) == one.node]
-        if (
-            sum(map(is_usable, homes)) < len(targets)
-            or not layout.may_acknowledge(homes)
-            or (not layout.is_solid(homes) and layout.is_solid([*filter(is_usable, layout.ring)]))
-        ):
+        if sum(map(is_usable, homes)) < len(targets) or not layout.is_solid(homes):
             raise Unavailable("its standing placement has lapsed: take a new lease")
 
     def ids_for(self, call: SendBundle) -> list[Ticket]:

@@ -11,9 +11,6 @@ from contextlib import suppress
 from hypersum.errors import Unavailable
 from hypersum.node.follower import Follower
 from hypersum.node.seals import Kept
-from hypersum.node.showing import are_held, copies_of
-from hypersum.plan.receipt import Segment
-from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Boots, HasBlobs
 from hypersum.work.site import all_of
 
@@ -40,25 +37,6 @@ class Holders:
 
     async def have_all(self) -> bool:
         return all(await all_of(map(self._has_all, self._shards)))
-
-    async def are_no_safer_than(self, equal: Segment) -> bool:
-        """Whether these copies share a machine, and an equal capture's are sound on the machines they are on.
-
-        Its others are then on machines that are away, so it would lose by being replaced.
-        """
-        layout, places = self._follower.layout, defaultdict[str, list[Member]](list)
-        for node in sorted(self._shards.keys() & layout.members.keys()):
-            for kept in (kept for kept in self._shards[node] if not kept.sketch):
-                places[kept.blob].append(layout.members[node])
-        reached = {
-            one.machine for members in places.values() if not layout.is_solid(members) for one in members
-        }
-        if not (reached and equal.stored):
-            return False
-        stripes, members = equal.stored.stripes, layout.members
-        near = [(n, blob) for n, blob in copies_of(stripes, layout) if n and members[n].machine in reached]
-        shards = {stripe.shard(index) for stripe in stripes for index in range(len(stripe.sizes))}
-        return shards <= {blob for _, blob in near} and await are_held(self._follower, near, verified=True)
 
     async def confirm(self, restarted: Boots) -> None:
         """Take on their new boots, or raise ShardsLost."""

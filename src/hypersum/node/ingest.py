@@ -188,9 +188,6 @@ class Ingest:
             await holders.confirm(admitted.restarted)
         await self.follower.remember(admitted.witness, admitted.proof, admitted.written)
         steps.note()
-        equals = admitted.verdict.equals
-        if staying := {one.upload: True for one in equals if await holders.are_no_safer_than(one)}:
-            return await self._offer(replace(offer, whole={**offer.whole, **staying}), ticket, holders)
         return admitted.verdict
 
     async def upload(

@@ -5,7 +5,7 @@ A record names slots of one group, and never changes. The catalog says which nod
 writer has spares. Where the slots of a blob have become unsafe together, others of its group stand in.
 
 A machine may run several nodes. A stripe is always on six machines, unless the whole cluster is on one.
-A capture's three copies are on three machines, unless the cluster has fewer. Those of other blobs are on as
+A capture's three copies are on three machines, or on all if there are fewer. Those of other blobs are on as
 many as their group offers, so that none is refused for lack of machines.
 """
 
@@ -167,13 +167,12 @@ class Layout:
         return max(map(zones.count, set(zones))) <= self.zone_limit(len(members), striped=striped)
 
     def is_solid(self, members: Collection[Member]) -> bool:
-        """Whether copies on these are safe, and on as many machines as the cluster would have for them."""
+        """Whether copies on these are safe, and on as many machines as the cluster would have for them.
+
+        Only then may a tap forget its file.
+        """
         machines = {member.machine for member in members}
         return self.is_safe(members) and len(machines) >= min(self.copies, len(self.machines))
-
-    def may_acknowledge(self, members: Collection[Member]) -> bool:
-        """Whether a tap may forget a file whose copies are on these, which must outlast two lost machines."""
-        return self.is_solid(members) if len(self.machines) >= COPIES else self.is_safe(members)
 
     def were_solid(self, blobs: Iterable[Sequence[str]], before: "Layout") -> bool:
         """Whether blobs that were written to these holders since `before` got solid copies.

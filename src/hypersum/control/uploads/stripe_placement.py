@@ -11,7 +11,6 @@ from time import monotonic
 from typing import NamedTuple
 
 from hypersum.control.audit.room_estimates import least_stored, ring_reports
-from hypersum.control.state.fullness import are_crowded_together
 from hypersum.control.state.loads import Loads
 from hypersum.control.state.term import Term
 from hypersum.control.uploads.append_placement import Lasting
@@ -49,7 +48,6 @@ class _Choice(NamedTuple):
     """The least is best."""
 
     avoided: int
-    doubled: int  # Copies that share a machine, although the cluster has two.
     copied: bool
     work: float
     draw: float  # Idle groups must all get their share, or a few slots grow too large to even out.
@@ -183,28 +181,14 @@ class Slots:
         absent = member.state != "in" or member.id in state.down or member.id not in state.reports
         return not absent and member.id not in state.full and member.zone not in self._absent_zones
 
-    def _lacks_room(self, node: str, *, has_refused: bool) -> bool:
-        """A node that was nearly full at its last report, and has failed a sender, may be full by now.
-
-        One that is down is away, whatever it last reported.
-        """
-        if node in self._state.down or not (report := self._state.reports.get(node)):
-            return False
-        margin = max(cutting.PIECE_BYTES, report.free_bytes - report.spare_bytes)
-        return report.full or (has_refused and report.spare_bytes < margin)
-
-    def _best_of(
-        self, slots: list[str], count: int, avoid: Collection[str], *, striped: bool
-    ) -> list[str] | None:
+    def _best_of(self, slots: list[str], count: int, *, striped: bool) -> list[str] | None:
         """Return a safe set of these slots of the group whose turn it is, if there is one."""
         chosen, members = self._state.layout.choose(slots, count, striped=striped), self._turns[-1]
-        if not chosen or not (striped or self._state.layout.may_acknowledge([members[s] for s in chosen])):
-            return None
-        if not (avoid or self._state.full):
-            return chosen
-        group = [member for member in members.values() if member.state == "in"]
-        full = [one.id for one in group if self._lacks_room(one.id, has_refused=one.id in avoid)]
-        return None if are_crowded_together(map(members.__getitem__, chosen), group, full) else chosen
+        return (
+            chosen
+            if chosen and (striped or self._state.layout.is_solid([members[s] for s in chosen]))
+            else None
+        )
 
     def _choose(self, pieces: int, step: int, avoid: Collection[str], load: Load | None = None) -> _Choice:
         state, layout, choices = self._state, self._state.layout, list[_Choice]()
@@ -213,7 +197,6 @@ class Slots:
         may_code = pieces == DATA_SHARDS and state.settings.data_stripes > 1
         shapes = [(SHARDS, True)] * may_code + [(copies, False)]
         wanted = CHOICES if self._has_time else 1 if self._gap_s else 2
-        apart = min(copies, len(layout.machines))
         for turn in range(len(self._turns)):
             self._turns.rotate(-1)
             ranks = self._ranks(self._turns[-1], step, avoid)
@@ -221,16 +204,14 @@ class Slots:
                 ranks = {s: (rank[0], load(self._turns[-1][s]), rank[2]) for s, rank in ranks.items()}
             usable = sorted(ranks, key=ranks.__getitem__)
             for shards, striped in shapes:
-                # Of two machines, copies had better share one than go where the sender can't reach.
                 reached = [slot for slot in usable if not ranks[slot][0]] if avoid else []
-                chosen = self._best_of(reached, shards, avoid, striped=striped) if reached else None
-                chosen = chosen or self._best_of(usable, shards, (), striped=striped)
+                chosen = self._best_of(reached, shards, striped=striped) if reached else None
+                chosen = chosen or self._best_of(usable, shards, striped=striped)
                 if not chosen and striped and self._absent_zones:
                     chosen = layout.choose(usable, shards, striped=True, crowded=True)
                 if chosen:
                     avoided, work, _ = map(sum, zip(*map(ranks.__getitem__, chosen), strict=True))
-                    doubled = max(0, apart - len({self._turns[-1][slot].machine for slot in chosen}))
-                    rank = avoided, doubled, not striped, work / shards, random.random()
+                    rank = avoided, not striped, work / shards, random.random()
                     if self._weights and not load:  # A piece takes no more room than parity, but more time.
                         nodes = self._turns[-1]
                         chosen.sort(
@@ -241,12 +222,12 @@ class Slots:
                         break
             if turn + 1 >= wanted and choices:
                 best = min(choices)
-                if not (best.avoided or best.doubled) or turn > 4 * CHOICES:
+                if not best.avoided or turn > 4 * CHOICES:
                     break
         if choices:
             return min(choices)
         up = {member.machine for member in layout.ring if member.id not in state.down}
-        if len(up) < COPIES <= len(layout.machines):
+        if 0 < len(up) < min(COPIES, len(layout.machines)):
             raise Busy(f"too few machines are up for {copies} copies: see `hypersum health`")
         if state.full - state.down:
             raise DiskFull("too many disks are full: add nodes, or free space with `hypersum delete`")
