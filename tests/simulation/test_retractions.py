@@ -336,7 +336,7 @@ def test_nothing_takes_an_equal_file_that_came_after_a_retraction_was_called_off
 
 
 async def parted(retracts, own, other, *, shared=(), is_pruned=False):
-    """One history retracts the wrong file, and then does `own`. The other does `other`. Both had that file."""
+    """One history retracts a file that both had, and then does `own`. The other does `other`."""
     cluster = await started("abc" * 3, keep_versions_s=1 if is_pruned else 10**6)
     cluster.judge.require, cluster.judge.on_ack, fork = lambda *_: None, lambda *_: None, Fork(cluster)
     await fork.true_history([WRONG, FILES[0]], *shared)
