@@ -1,8 +1,10 @@
 """A fault stays with its caller or in its day, and a long list or a large loss ends no term."""
 
 import asyncio
+from collections import Counter
+from contextlib import suppress
 from types import SimpleNamespace
-from unittest.mock import patch
+from unittest.mock import MagicMock, patch
 
 import pytest
 
@@ -11,16 +13,20 @@ from hypersum.control.rounds.compactor import Compactor
 from hypersum.control.rounds.runner import Runner
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.rounds.tabler import Tabler
-from hypersum.errors import HypersumError
+from hypersum.errors import HypersumError, InvariantError
 from hypersum.plan.ledger import Ledger
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
+from hypersum.store import layout
 from hypersum.store.catalog import MAX_COMMIT_KEYS
 from hypersum.work import round as rounds
 from tests.simulation.captures import file_of
 from tests.simulation.loop import DAY, simulate
+from tests.simulation.network import Records
+from tests.simulation.restores import Restored
 from tests.simulation.whole_nodes import Cluster
 from tests.support.simulation.lost_data import lose
+from tests.support.simulation.restores import restored
 
 OTHER_DAY = "2027-01-05"
 FILES = [file_of(stream, start_s=0, packets=5) for stream in range(12)]
@@ -65,6 +71,64 @@ def test_a_day_that_keeps_failing_is_named_and_can_be_given_up_while_others_go_o
             await asyncio.sleep(5)
             assert [day.day for day in (await cluster.ask(api.GetStatus())).days] == [OTHER_DAY]
         assert await term_of(cluster) == term
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("kind", ["day", "receipt", "retracted", "day, and a restore"])
+def test_a_record_that_cannot_be_decoded_stops_only_its_day_and_costs_it_no_blob(kind):
+    key = {"receipt": layout.receipt_key(DAY, 1), "retracted": f"retracted/{DAY}/a/1"}.get(kind, f"day/{DAY}")
+
+    async def scenario():
+        cluster = Restored([*FILES, *DAYS], "abc", Settings(audit_every_s=1))
+        await cluster.start_all()
+        await cluster.send(FILES[0])
+        await asyncio.sleep(20)
+        judge = MagicMock(broken=[], tally=Counter())  # The real one would decode the record too.
+        with patch.object(Records, "commit", unjudged), patch.object(cluster, "judge", judge):
+            await run_on(cluster)
+
+    def unjudged(records, *change, commit=Records.commit):
+        records.on_commit = lambda _: None
+        return commit(records, *change)
+
+    async def published(cluster, day):
+        goal = await cluster.ask(api.Publish(day))
+        async with asyncio.timeout(60):
+            while not goal.is_reached(status := await cluster.ask(api.GetDay(day, goal))):
+                pass
+        return status.version
+
+    async def run_on(cluster):
+        def blobs():
+            names = {name for disk in cluster.disks.values() for name in disk.blobs}
+            return {name for name in names if not name.startswith(("journal", OTHER_DAY))}
+
+        leader, before = await cluster.coordinator(), blobs()
+        commits = cluster.host(leader).node.election.coordinator.term.commits
+        commits.stage({key: {"day": DAY, "packets": "many", "last_version": 7}})
+        await cluster.ask(api.SetTap("tap", listed=True))  # Its answer waits for the journal.
+        if "restore" in kind:
+            await cluster.lose_the_catalog({})
+            await restored(cluster)
+        else:
+            await cluster.crash(leader, 3)
+        await cluster.send(DAYS[0])
+        term = await term_of(cluster)
+        await published(cluster, OTHER_DAY)
+        with pytest.raises(HypersumError, match="can't be decoded"):
+            await cluster.ask(api.ListReceipts(DAY))
+        with suppress(InvariantError):
+            await cluster.ask(api.Rebuild(DAY))
+        await asyncio.sleep(40)
+        stuck, sound = (await cluster.ask(api.GetStatus())).days
+        assert stuck.alarm and "can't be decoded" in stuck.waiting_for
+        assert (sound.version, sound.alarm) == (1, False) and before <= blobs()
+        assert await term_of(cluster) == term
+        await cluster.ask(api.Delete(DAY, give_up=True))
+        await cluster.crash(await cluster.coordinator(), 3)
+        assert (await cluster.send(FILES[0])).new_packets == 5
+        assert await published(cluster, DAY) == (8 if "day" in kind else 1)
 
     simulate(scenario(), 0)
 

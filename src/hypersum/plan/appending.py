@@ -1,10 +1,10 @@
 """The short way to judge a bundle's appends, which takes the plain ones and decides nothing on the others.
 
 An append is *plain* if it goes on from the end of its file within one day, and its sample shows at once that
-it is no copy. `admission.judge` gives such an append the same receipt, and is asked about any other.
+it is no copy or merge. `admission.judge` gives such an append the same receipt, and is asked about any other.
 """
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 
 import numpy as np
 
@@ -14,6 +14,7 @@ from hypersum.plan.admission import Offer, require_parent
 from hypersum.plan.day import Day
 from hypersum.plan.drops import receipts_of_statements
 from hypersum.plan.ledger import Ledger
+from hypersum.plan.odd_appends import is_odd
 from hypersum.plan.receipt import Receipt, Segment
 from hypersum.plan.retracted import Retracted
 from hypersum.plan.strays import stray_hours
@@ -26,6 +27,7 @@ def plain_receipts(
     ledgers: Mapping[str, Ledger],
     retracted: Sequence[Retracted],
     epoch: int,
+    listed_taps: Collection[str],
 ) -> dict[int, Receipt]:
     """Return the receipts of the plain ones, by their places. No two of those begin alike.
 
@@ -46,7 +48,8 @@ def plain_receipts(
         )
         if is_known or any(notices(segment, ledgers)) or any(receipts_of_statements(segment, ledgers, days)):
             continue
-        census = segment.packed.census
+        if is_odd(segment, (census := segment.packed.census).hours, ledger, listed_taps):
+            continue
         found[at] = Receipt(
             segment, max(epoch, day.deleted), census.first, census.hours, segment.packed.rules
         )

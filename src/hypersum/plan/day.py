@@ -129,6 +129,23 @@ class Day(Struct, frozen=True, omit_defaults=True):
     retractions: int = 0  # How many such rounds it has had.
     # The receipts from this index on are known to have their notes of equal files: see `store/equals.py`.
     equals_from: int | None = None
+    undecodable: tuple[str, ...] = ()  # Never stored: it stands in for these keys (`store/undecodable.py`).
+
+    @property
+    def fault(self) -> str:
+        """Why it only stands in for the day, if it does."""
+        if not self.undecodable:
+            return ""
+        return (
+            f"the catalog's record {self.undecodable[0]} can't be decoded: report that as a bug, or "
+            f"run `hypersum delete {self.day} --give-up` and fill the day again"
+        )
+
+    def decoded(self) -> "Day":
+        """Return itself, unless it is such a stand-in."""
+        if self.undecodable:
+            raise InvariantError(self.fault)
+        return self
 
     @property
     def newest(self) -> Snapshot | None:
@@ -274,7 +291,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
         return DayInfo(self.day, found.version, found.packets) if found else None
 
     def find(self, *, version: int | None, so_far: bool) -> Snapshot:
-        if self.off_site:
+        if self.decoded().off_site:
             raise NotFound(self.off_site_text)
         if version is not None:
             for snapshot in self.snapshots:

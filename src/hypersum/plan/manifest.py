@@ -230,6 +230,7 @@ class Manifest(Struct, frozen=True):
     drops: dict[str, tuple[Drop, ...]] = {}  # Of the taps that have some. None has before release 0.10.0.
     merged: dict[str, dict[int, int]] = {}  # The same for `HourCount.merged`, by hour.
     retracted: tuple[Retracted, ...] = ()  # Every file that has ever been retracted from the day.
+    unchecked: bool = False  # Its round failed to work out `gaps`, `crowds`, `drops` and `merged`.
     table: Table | None = None  # Never stored: that of its `Snapshot`.
     life: int = 0  # Never stored: a cluster's reader sets it. It changes when the day is deleted.
     # Only a table's own manifest has the next two.

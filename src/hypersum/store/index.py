@@ -6,16 +6,17 @@ before it is committed. Only an offer may be judged in several steps, and then a
 """
 
 import asyncio
-from collections import Counter, defaultdict
+from collections import ChainMap, Counter, defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import suppress
 from itertools import accumulate
 from math import isinf
 
+from msgspec import DecodeError
 from msgspec.structs import replace
 
 from hypersum.capture.census import TRUSTING_RULE
-from hypersum.errors import Corrupt, NotFound, Refused, Unavailable
+from hypersum.errors import Corrupt, InvariantError, NotFound, Refused, Unavailable
 from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict, judge_by_day, require_parent
 from hypersum.plan.appending import plain_receipts, recorded_before
@@ -31,7 +32,7 @@ from hypersum.plan.receipt import VOID, Receipt, Segment
 from hypersum.plan.retraction import barring, left_out, require_not_grown
 from hypersum.plan.stored import Stored
 from hypersum.plan.tracks import notices
-from hypersum.store import equals, layout, retractions
+from hypersum.store import equals, layout, retractions, undecodable
 from hypersum.store.catalog import MAX_COMMIT_BYTES
 from hypersum.store.commits import FULL_BYTES, Commits
 from hypersum.store.kept import Capture, KeptCaptures, captures_of
@@ -93,10 +94,11 @@ class DayIndex:
 
     @classmethod
     async def load(cls, commits: Commits, read_part: PartReader) -> "DayIndex":
-        entries = await commits.catalog.read(layout.DAYS)
-        index = cls(commits, layout.days(entries | await commits.catalog.read(layout.SHELVES)), read_part)
-        index.retractions.days = retractions.by_day(await commits.catalog.read(retractions.PREFIX))
-        index.equals = equals.Equals(await commits.catalog.read(equals.PREFIX))
+        read = [await commits.catalog.read(prefix) for prefix in undecodable.KINDS]
+        stand_ins = undecodable.stand_ins(dict(ChainMap(*read)))
+        entries, shelves, words, notes = (undecodable.without(some, stand_ins) for some in read)
+        index = cls(commits, layout.days(entries | shelves) | stand_ins, read_part)
+        index.retractions.days, index.equals = retractions.by_day(words), equals.Equals(notes)
         for name, bare in layout.days(entries).items():
             own = {snapshot.version for snapshot in bare.snapshots}
             index._shelved[name] = tuple(one for one in index.days[name].snapshots if one.version not in own)
@@ -114,7 +116,7 @@ class DayIndex:
         )
         is_unsettled = is_open or has_surplus or any(s.weak or isinf(s.committed_s) for s in day.snapshots)
         for some, belongs in (self.open_days, is_open), (self.unsettled_days, is_unsettled):
-            if belongs:
+            if belongs and not day.undecodable:
                 some[day.day] = day
             else:
                 some.pop(day.day, None)
@@ -138,7 +140,7 @@ class DayIndex:
 
     def put(self, day: Day, stale_keys: Sequence[str] = ()) -> None:
         """Replace a day's record. Receipts leave the catalog with their captures, if not before."""
-        name, before = day.day, self.day(day.day)
+        name, before = day.day, self.day(day.day).decoded()
         if day.rebuild <= day.last_version:
             day = replace(day, draft=None, step=0, retracting=day.retracting and not day.publication)
         if day.expired > before.expired:
@@ -176,7 +178,7 @@ class DayIndex:
         def stamp() -> tuple[object, ...]:
             return self.edits[name], self.day(name).archived, self.day(name).shares
 
-        ledger, before, day = Ledger(), stamp(), self.day(name)
+        ledger, before, day = Ledger(), stamp(), self.day(name).decoded()
         if day.receipts:
             await self.commits.flush()
             entries = await self.commits.catalog.read(layout.receipts_prefix(name))
@@ -184,11 +186,14 @@ class DayIndex:
             lists = await read_lists(day, self._read_part)
             if stamp() != before:
                 return
-            async for item in paced(layout.receipts_and_voids(day, lists, entries)):
-                if isinstance(item, int):
-                    ledger.append_voids(item)
-                else:
-                    ledger.append(item)
+            try:
+                async for item in paced(layout.receipts_and_voids(day, lists, entries)):
+                    if isinstance(item, int):
+                        ledger.append_voids(item)
+                    else:
+                        ledger.append(item)
+            except (DecodeError, UnicodeDecodeError) as error:
+                raise InvariantError(f"{name} has a receipt that can't be decoded: {error}") from error
         if stamp() == before:
             self._ledgers[name] = ledger
 
@@ -338,7 +343,11 @@ class DayIndex:
         )
 
     async def take_appends(
-        self, appends: Sequence[Segment], check: Callable[[], None], now_s: float
+        self,
+        appends: Sequence[Segment],
+        check: Callable[[], None],
+        now_s: float,
+        listed_taps: Collection[str] = (),
     ) -> list[int]:
         """Record a bundle's plain appends as one change, and return their places. The rest need `offer`.
 
@@ -356,7 +365,8 @@ class DayIndex:
             # A repeat comes just when the coordinator is slow, so it must cost less than the first try.
             if not retracted and (before := recorded_before(appends, name, ledgers)):
                 return before
-            taken = plain_receipts(_sharing(appends), day, ledgers, retracted, self.commits.head.commit + 1)
+            epoch = self.commits.head.commit + 1
+            taken = plain_receipts(_sharing(appends), day, ledgers, retracted, epoch, listed_taps)
             numbered = enumerate(taken.values(), day.receipts + 1)
             puts = {layout.receipt_key(name, number): records.encode(one) for number, one in numbered}
             if not taken or sum(map(len, puts.values())) > FULL_BYTES:
@@ -451,12 +461,15 @@ class DayIndex:
     def _empty(self, day: Day) -> None:
         """Replace a day's record by one that has no receipts."""
         name = day.day
+        unread = self.day(name).undecodable
         others = (other for receipt in self._loaded_receipts(name) for other in receipt.other_days)
         self.remember(day := replace(day, neighbours=tuple(sorted({*day.neighbours, *others}))))
         self.edits[name] += 1
         self.evict(name)
         self._superseded.pop(name, None)
         prefixes = [layout.receipts_prefix(name), layout.resent_prefix(name), *self.equals.forget(name)]
+        if unread:
+            prefixes += layout.shelves_prefix(name), *(key for key in unread if key != layout.day_key(name))
         self._stage([day], {}, prefixes)
 
 

@@ -5,7 +5,7 @@ from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
-from hypersum.errors import Corrupt, HypersumError, NotFound, Unavailable
+from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Receipt
@@ -92,6 +92,8 @@ async def owe_after_restore(index: DayIndex, now_s: float) -> None:
             continue
         try:
             ledger = await index.ledger(name)
+        except InvariantError:  # It has an alarm, and can only be given up.
+            continue
         except (Unavailable, NotFound, Corrupt):  # Its receipts can't be read now.
             if index.day(name).keeps_all and not index.equals.has_any(name):
                 index.put(owing(index.day(name), now_s))

@@ -5,6 +5,7 @@ all of it count, or none, by swapping one pointer.
 """
 
 import asyncio
+import logging
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
@@ -44,6 +45,8 @@ from hypersum.work.lists import write_lists
 from hypersum.work.pages import read_manifest, read_tiles, save_parts
 from hypersum.work.site import Site, all_of
 
+log = logging.getLogger(__name__)
+
 TRACED_S = 0.7
 CALL_S = 0.002  # About what it takes to encode a band and send it.
 
@@ -59,6 +62,7 @@ class Contents:
     rules: tuple[int, ...] = ()
     left_out: tuple[int, ...] = ()
     coverage: Coverage | None = None  # Only a round has it: one that starts from the store works it out.
+    unchecked: bool = False  # That has failed.
     tap_names: tuple[str, ...] = ()  # Only a table has these two.
     thinned: Mapping[str, Totals] = field(default_factory=dict)
 
@@ -155,11 +159,21 @@ class Round:
             included = (receipt for number, receipt in every.items() if number not in new.left_out)
             return Coverage().adding(self.day, recredited or included)
 
-        async def beside() -> tuple[tuple[ReceiptList, ...], Coverage]:
+        def cover_if_able() -> Coverage | None:
+            """The counts don't rest on it, so nothing that goes wrong there may keep them from readers."""
+            try:
+                found = cover()
+                records.encode((found.gaps, found.crowds, found.remarks.drops, found.remarks.merged))
+            except Exception:
+                log.exception("the gaps, overlaps and drops of %s can't be worked out", self.day)
+                return None
+            return found
+
+        async def beside() -> tuple[tuple[ReceiptList, ...], Coverage | None]:
             """Do what needs only the receipts, while the leads work."""
             await self.is_led.wait()
             lists = await write_lists(self.site, self.prefix, kept, earlier, self.listed, compactions)
-            return lists, await self.site.compute(cover)
+            return lists, await self.site.compute(cover_if_able)
 
         listing = asyncio.ensure_future(beside())
         try:
@@ -178,6 +192,7 @@ class Round:
             rules=tuple(sorted({*base.rules, *(rule for receipt in added for rule in receipt.rules)})),
             left_out=new.left_out,
             coverage=coverage,
+            unchecked=coverage is None,
         )
 
     async def add_leaves(
@@ -273,6 +288,7 @@ class Round:
             crowds=dict(contents.coverage.crowds) if contents.coverage else {},
             left_out=contents.left_out,
             gaps=dict(contents.coverage.gaps) if contents.coverage else None,
+            unchecked=contents.unchecked,
             tap_names=contents.tap_names,
             thinned=dict(contents.thinned),
             drops=dict(contents.coverage.remarks.drops) if contents.coverage else {},

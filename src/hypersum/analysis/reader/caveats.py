@@ -113,6 +113,8 @@ def _of_day(source: Source, selection: Selection, manifest: Manifest, *, is_own:
         more = f" and {len(unsigned) - NAMES_SHOWN:,} more" * (len(unsigned) > NAMES_SHOWN)
         text = f"{doubt}no sign-off from {', '.join(unsigned[:NAMES_SHOWN])}{more}"
         yield Caveat(day, "unsigned", text, unsigned)
+    if manifest.unchecked:
+        yield Caveat(day, "unchecked", f"{doubt}its round failed to look for gaps, overlaps and drops")
     try:
         gaps = gaps_of(source, manifest, selection.hours_of(day))
     except HypersumError as error:
@@ -145,7 +147,7 @@ def _fewer_writers(manifest: Manifest) -> Iterator[tuple[str, str]]:
 
     A writer that was declared later wasn't there yet, and one that was taken back was a mistake.
     """
-    for tap, declared in () if is_unfinished(manifest) else manifest.declared.items():
+    for tap, declared in () if is_unfinished(manifest) or manifest.unchecked else manifest.declared.items():
         most = max((crowd.files for crowd in manifest.crowds.get(tap, ())), default=1)
         writers = min(declared, manifest.writers.get(tap, 1))
         if most < writers and tap in manifest.taps and any(manifest.taps[tap].packets):
@@ -193,7 +195,8 @@ def gaps_of(
     Those that are no longer than the operator allows the tap to be silent are left out. While a day fills,
     a gap needs a file after it, or must begin `LAG_S` before the time that other taps have `reached_s`.
     """
-    stored = _gaps_from_receipts(source, manifest) if manifest.gaps is None else manifest.gaps
+    is_old = manifest.gaps is None and not manifest.unchecked
+    stored = _gaps_from_receipts(source, manifest) if is_old else manifest.gaps or {}
     # A file from the future has a wrong clock, and ends no gap.
     now_s = min(manifest.created_s - start_s(manifest.day), DAY_S - 1) if is_unfinished(manifest) else DAY_S
     found, selected = {}, _stretches(hours)

@@ -140,7 +140,7 @@ class CatalogReader:
     async def _read_snapshots(self, day: Day, changed: set[str]) -> None:
         name, known, pages = day.day, self._holdings.snapshots(day.day), _Pages(self._site, self._give_way)
         failed, before = self.unread_snapshots.get(name, set()), self._successors.get(name, {})
-        unread, lists = set[Roots](), self.list_blobs(name)
+        unread, lists = set[Roots]([()] if day.undecodable else []), self.list_blobs(name)
         tables, successors, later = dict[Roots, Packed](), dict[Roots, Roots | None](), None
         for root in (snapshot.roots for snapshot in (*reversed(day.snapshots), day.draft) if snapshot):
             sound = root in known and root in before and root not in failed

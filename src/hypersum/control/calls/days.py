@@ -96,7 +96,7 @@ class Days:
     def needs_attention(self, day: Day) -> bool:
         """Whether its status says more than that all of it is published."""
         is_failing = day.day in self._rounds.failing or bool(
-            self._tabler.obstacle(day.day) or self._rounds.fault(day.day)
+            day.fault or self._tabler.obstacle(day.day) or self._rounds.fault(day.day)
         )
         return day.day in self._index.open_days or is_failing or self._doubts.covers(day)
 
@@ -209,7 +209,7 @@ class Days:
         return tuple(found)
 
     def status(self, day: Day, tap_names: api.TapNames = "all") -> api.DayStatus:
-        failure, fault = self._rounds.failure(day.day), self._rounds.fault(day.day)
+        failure, fault = self._rounds.failure(day.day), day.fault or self._rounds.fault(day.day)
         is_named = tap_names == "all" or (tap_names == "open" and day.published < day.receipts)
         unsigned = day.expected_taps(self._state.listed_taps).difference(day.signed_off) if is_named else ()
         withdrawal = day.withdrawal_ids[-1][1] if day.withdrawal_ids else ""

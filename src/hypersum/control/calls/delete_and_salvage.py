@@ -177,7 +177,7 @@ class Losses:
 
     def _require_stuck(self, day: Day) -> list[Receipt]:
         """Return the receipts that it can't do without, if they are why."""
-        if self._rounds.fault(day.day):
+        if day.fault or self._rounds.fault(day.day):
             return []
         name, loss = day.day, self._require_loss(day.day)
         if loss.receipts:

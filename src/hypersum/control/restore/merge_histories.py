@@ -26,7 +26,7 @@ from hypersum.plan.deleted_files import lost_with
 from hypersum.plan.receipt import Receipt, Segment
 from hypersum.protocol.api import Group, Tap
 from hypersum.protocol.witness import Witness
-from hypersum.store import layout, retractions
+from hypersum.store import layout, retractions, undecodable
 from hypersum.store.blob_names import epoch_of, owner_of
 
 OF_DAYS = (layout.DAYS, layout.RECEIPTS, layout.RESENT, layout.SHELVES)
@@ -265,20 +265,27 @@ def merge(found: Sequence[History], commit: int) -> Merged:
     for word in sorted(told, key=lambda tap: tap.set_s):  # Neither is the safer, so the latest word stands.
         tap = replace(records.decode(merged[TAPS + word.name], Tap), mirror=word.mirror)
         merged[TAPS + word.name] = records.encode(tap)
-    words = retractions.reconciled([history.entries for history in found])
+    stand_ins = [undecodable.stand_ins(history.entries) for history in found]
+    words = retractions.reconciled([*map(undecodable.without, (one.entries for one in found), stand_ins)])
     merged |= {key: records.encode(word) for key, word in words.items()}
+    shared = undecodable.without(shared, undecodable.stand_ins(shared))
     result, common_days = Merged(merged, {}, []), _by_day(shared)
-    last_words = retractions.by_day({k: v for k, v in merged.items() if k.startswith(retractions.PREFIX)})
-    common_words, *own_words = (_by_day(one.entries, OF_WORDS) for one in (common, *found))
+    said = {key: value for key, value in merged.items() if key.startswith(retractions.PREFIX)}
+    last_words = retractions.by_day(undecodable.without(said, undecodable.stand_ins(said)))
+    common_words, *own_words = (_by_day(one, OF_WORDS) for one in (shared, *(one.entries for one in found)))
     own_days = [
         {name: dict[str, bytes]() for name in days_in(one.layers)} | _by_day(one.entries) for one in found
     ]
     for name in dict.fromkeys(name for days in own_days for name in days):
+        if stuck := [at for at, own in enumerate(stand_ins) if name in own]:  # It stays just as it is.
+            merged |= own_days[stuck[0]].get(name, {})
+            result.receipts[name] = found[stuck[0]].layers
+            continue
         once = {**common_days.get(name, {}), **receipts_in(common.layers, name)}
         known = common_words.get(name, {}), last_words.get(name, {})
         versions = [
-            _Version(name, history, entries, once, Words(said.get(name, {}), *known))
-            for history, days, said in zip(found, own_days, own_words, strict=True)
+            _Version(name, history, entries, once, Words(its.get(name, {}), *known))
+            for history, days, its in zip(found, own_days, own_words, strict=True)
             if (entries := {**days.get(name, {}), **receipts_in(history.layers, name)})
         ]
         if versions:

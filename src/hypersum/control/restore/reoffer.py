@@ -10,6 +10,7 @@ from collections.abc import Iterable, Mapping
 from time import monotonic
 from typing import NamedTuple
 
+from msgspec import DecodeError
 from msgspec.structs import replace
 
 from hypersum.control.restore.kept_holes import Runs
@@ -143,7 +144,7 @@ class Orphans:
         for key, value in left.items():
             try:
                 orphans += await self._orphans_in(key, value)
-            except HypersumError as error:
+            except (HypersumError, DecodeError) as error:
                 failures[key] = f"the receipts of {_day_of(key)}: {error}"
         for orphan in orphans:
             self._parts[orphan.segment.upload].setdefault(_day_of(orphan.record), orphan)

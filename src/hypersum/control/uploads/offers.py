@@ -155,7 +155,9 @@ class Offers:
         self.term.pace.on_offer(first.tap, monotonic())
         places, days = list[int](), first.days[:1]
         with suppress(HypersumError, _Restarted):
-            places = await self.index.take_appends(call.appends, check, self.term.now_s())
+            places = await self.index.take_appends(
+                call.appends, check, self.term.now_s(), self.state.listed_taps
+            )
         if not places:
             return _Taken((), {})
         newest = max((call.appends[at] for at in places), key=lambda one: one.census.hours[-1].last_s)

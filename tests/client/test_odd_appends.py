@@ -1,0 +1,98 @@
+"""An append that may have all of a counted file, or be a copy of another tap's, is judged as a file is."""
+
+from collections import Counter
+from unittest.mock import patch
+
+import pytest
+
+from hypersum.errors import CopiedAppend, Refused
+from hypersum.plan.guard import Guard
+from tests.capture import wire
+from tests.client.copies import DAYS, with_days
+from tests.support.client.links import NOON_US, US, follow, link, merged
+
+BEGINNING, LATER = link(200, 5, NOON_US - 60 * US, 20), link(200, 6, NOON_US + 200 * US, 20)
+SOURCE, FRESH = link(1200), link(1200, 1)
+
+
+async def append(days, packets, parent, tap, listed=()):
+    """Send it as a bundle's is: the short way, and if that leaves it, the long one."""
+    days.listed_taps, segment = listed, days.segment_of(data := wire.pcap(packets), parent, tap=tap)
+    if not await days.index.take_appends([segment], lambda: None, 1, listed):
+        await days.send(data, parent, tap=tap)
+
+
+async def require_all(days, *files):
+    assert await days.packets() == Counter(packet.frame for packets in files for packet in packets)
+
+
+@pytest.mark.parametrize("size", [1200, 150], ids=["whole", "followed"])
+@pytest.mark.parametrize("tap", ["a", "b"])
+def test_an_append_that_is_a_merge_is_refused_and_so_is_its_whole_file(tap, size):
+    async def scenario(days):
+        await follow(days, SOURCE, size)
+        parent = await days.send(wire.pcap(BEGINNING), tap=tap)
+        with pytest.raises(Refused, match="every packet of"):
+            await append(days, merged(SOURCE, FRESH), parent, tap)
+        with pytest.raises(Refused, match="every packet of"):
+            await days.send(wire.pcap(BEGINNING + merged(SOURCE, FRESH)), tap=tap)
+        await require_all(days, SOURCE, BEGINNING)
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("size", [1200, 150], ids=["whole", "compacted"])
+def test_an_append_that_is_a_copy_of_another_taps_file_is_turned_away(size):
+    async def scenario(days):
+        await follow(days, SOURCE, size)
+        await days.compact(DAYS[0], lambda first, last: wire.pcap(SOURCE[first.first : last.end]))
+        parent = await days.send(wire.pcap(BEGINNING), tap="b")
+        with pytest.raises(CopiedAppend):
+            await append(days, SOURCE[500:700], parent, "b")
+        await append(days, rest := SOURCE[500:700] + LATER, parent, "b")
+        await require_all(days, SOURCE, BEGINNING, rest)
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("rest", [SOURCE[500:700], merged(SOURCE, FRESH)], ids=["copy", "merge"])
+def test_two_listed_taps_are_two_observers(rest):
+    async def scenario(days):
+        await days.send(wire.pcap(SOURCE))
+        await append(days, rest, await days.send(wire.pcap(BEGINNING), tap="b"), "b", ("a", "b"))
+        await require_all(days, SOURCE, BEGINNING, rest)
+
+    with_days(scenario)
+
+
+def test_a_file_that_two_taps_follow_counts_once():
+    async def scenario(days):
+        parents = {}
+        for end, tap in (200, "a"), (300, "b"), (600, "a"), (900, "b"), (1200, "a"):
+            first = parents[tap].packets if tap in parents else 0
+            parents[tap] = await days.send(wire.pcap(SOURCE[first:end]), parents.get(tap), tap=tap)
+        await require_all(days, SOURCE)
+
+    with_days(scenario)
+
+
+def test_live_taps_appends_are_not_compared_with_one_another():
+    async def scenario(days):
+        files = {f"tap{seed}": link(400, seed) for seed in range(20)}
+        parents = {tap: await days.send(wire.pcap(own[:150]), tap=tap) for tap, own in files.items()}
+        with patch.object(Guard, "__init__", side_effect=AssertionError("it went the long way")):
+            for tap, own in files.items():
+                await append(days, own[150:], parents[tap], tap)
+        await require_all(days, *files.values())
+
+    with_days(scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N1205: each part is just what an overlap is")
+def test_a_merge_counts_nothing_twice_though_its_appends_each_have_a_part_of_the_counted_file():
+    async def scenario(days):
+        await days.send(wire.pcap(SOURCE))
+        await follow(days, BEGINNING + merged(SOURCE, FRESH), 500)
+        assert (await days.packets()).total() <= len(BEGINNING + SOURCE + FRESH)
+
+    with_days(scenario)
