@@ -166,7 +166,8 @@ OTHERS = {
 
 
 def test_a_day_whose_receipts_fell_into_a_gap_keeps_every_other_field():
-    assert {*OF_RECEIPTS, *OTHERS} == set(Day.__struct_fields__), "say what a restore does with a new field"
+    known = {*OF_RECEIPTS, *OTHERS, "undecodable"}  # That one is never stored.
+    assert known == set(Day.__struct_fields__), "say what a restore does with a new field"
     assert list(merged(KEPT, Day(**OTHERS, receipts=2, packets=9))) == [Day(**OTHERS)]
 
 
