@@ -22,7 +22,7 @@ from hypersum.client.upload.machine import Put, Spreading
 from hypersum.protocol import cutting
 from hypersum.protocol import uploads as calls
 
-STEP_S, RUNS, SIZE, TAPS, NODES = 0.004, 12, 247_800_000, 40, 214
+STEP_S, RUNS, SIZE, TAPS, NODES = 0.006, 8, 247_800_000, 40, 214
 SPEEDS = 1.2, 0.9, 1.1, 0.6, 1, 0.8, 1
 TAP_SPEEDS = (0.66, 0.78, 0.8, 0.85, *[0.95] * 6, 1.05, 1.1, 1.2, 1.2)
 START_S, COMMIT_S, CALL_S, BACKGROUND = 0.25, 0.08, 0.0015, 0.06
@@ -32,7 +32,7 @@ PREPARE, DECODE, WALK, SORT, COPY = 2.0, 1.5, 1.3, 1.8, 0.35
 CARRY_BYTES, BUFFER_BYTES = 1.36e6, 3e6
 TWO_CHAINS, SORTS_GIVE_WAY, AS_PLANNED, STEPS_APART, CHOICES, OWED = True, False, False, True, 8, 0
 SHARDS_GIVE_WAY, PARITY_STEPS = True, 0
-HELPERS, PIECES_PLANNED, FIRST_MOST = 0, False, 3
+HELPERS, PIECES_PLANNED, FIRST_MOST, PARITY_WORK = 2, False, 3, 1
 
 
 class Machine:
@@ -140,7 +140,9 @@ class World:
         self.groups = self.groups[CHOICES:] + self.groups[:CHOICES]
         group = min(self.groups[:CHOICES], key=lambda group: sum(map(rank, best(group))))
         for index, node in enumerate(chosen := best(group)):
-            self.planned[(step + PARITY_STEPS * (index > 3)) * STEPS_APART][node] += 2.2 if index < 4 else 1
+            self.planned[(step + PARITY_STEPS * (index > 3)) * STEPS_APART][node] += (
+                2.2 if index < 4 else PARITY_WORK
+            )
         spares = sorted(set(group) - set(chosen), key=rank)
         chosen, spares = (
             tuple(calls.Target(*[n.name] * 3, n.zone) for n in some) for some in (chosen, spares)
@@ -159,7 +161,16 @@ class World:
         last = max(self.taps, key=lambda tap: tap.ack_s)
         sent = mean(tap.sent for tap in self.taps) / SIZE
         fast_s = max(tap.ack_s for tap in self.taps if tap.machine.speed > 0.9)
-        return max(acks), fast_s, median(acks), median(busy), max(busy), sent, *map(last.ended_s.get, "pqc")
+        return (
+            max(acks),
+            fast_s,
+            median(acks),
+            median(busy),
+            max(busy),
+            sent,
+            *map(last.ended_s.get, "pqc"),
+            last.machine.speed,
+        )
 
 
 class Tap:
@@ -316,17 +327,16 @@ class Tap:
         return b"kept", b"kept"
 
     def protect_together(self, call, size):
-        """Each helper sums a range of the pieces, and the parity's nodes fetch those sums."""
+        """The helpers sum the pieces' blocks by turns, and the parity's nodes get those sums."""
         run, nodes, tasks = self.sender.progress.run_of(call.first_piece), self.world.nodes, []
         helpers = [nodes[name] for name in (*call.nodes, *(spare.node for spare in run.spares))]
         helpers = helpers[:HELPERS] if HELPERS > 0 else helpers[HELPERS:]
-        for part, helper in enumerate(helpers):
+        for helper in helpers:
             fetches = []
             for at, (name, _) in enumerate(call.pieces):
                 stored = self.stored.get((call.first_piece, at), lambda: 1)
-                limit = partial(lambda stored, part: stored() * len(helpers) - part + 1e-7, stored, part)
-                fetches.append(transfer(nodes[name], helper, size / len(helpers), SEND, FETCH, limit))
-            summed = partial(lambda fetches: all(taken.is_done() for _, taken in fetches), fetches)
+                fetches.append(transfer(nodes[name], helper, size / len(helpers), SEND, FETCH, stored))
+            summed = partial(lambda fetches: min(taken.share() for _, taken in fetches), fetches)
             keepers = (nodes[name] for name in call.nodes if name != helper.name)
             onward = [
                 transfer(helper, keeper, size / len(helpers), SEND, FETCH, summed) for keeper in keepers
@@ -334,7 +344,7 @@ class Tap:
             tasks += (task for pair in (*fetches, *onward) for task in pair)
         steps = doing(*tasks)
         for helper in helpers:
-            steps = counted(helper, "moving", steps)
+            steps = counted(helper, "moving", steps, 4)
         yield from steps
         self.ended_s["q"] = self.world.now_s
         return b"kept", b"kept"

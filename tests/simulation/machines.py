@@ -16,7 +16,7 @@ from hypersum.node import label
 from hypersum.node.captures import Captures
 from hypersum.node.receiving import read_blocks
 from hypersum.plan import records
-from hypersum.protocol.uploads import PutShard
+from hypersum.protocol.uploads import PutShard, ShareParity
 from hypersum.server import node
 from hypersum.store.cache import Cache
 from tests.simulation import disks
@@ -118,6 +118,9 @@ class Running(Host):
             return records.encode(
                 (200, await own.ingest.shards.keep(PutShard.parse(name), partial(read_blocks, chunks())))
             )
+        if kind == "halves":
+            reply = own.ingest.shards.protecting.share(ShareParity.parse(name), chunks())
+            return b"".join([part async for part in reply])
         async with own.storage.receiving(name, chunks()) as draft:
             await asyncio.to_thread(draft.commit, name)
         return records.encode((200, None))

@@ -70,7 +70,7 @@ def _false_parity():
     code = SimpleNamespace(**vars(stripes) | {"ROWS": rows})
     sender, node = (
         patch("hypersum.client.upload.bodies.stripes", code),
-        patch("hypersum.node.parity.ROWS", rows),
+        patch("hypersum.node.protecting.ROWS", rows),
     )
     return [sender, node, patch("hypersum.node.assembly.is_true", lambda _: True)]
 

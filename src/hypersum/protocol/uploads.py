@@ -208,7 +208,7 @@ class CountPiece(Call[PieceCount], frozen=True):
 class Protect(Call[tuple[bytes, ...]], frozen=True):
     """Fetch a stripe's pieces as they arrive, and make its parity or its copies.
 
-    The reply is as if those were put. It is empty if the node has too many other stripes under way.
+    The reply is as if those were put. It is empty if a node has too many other stripes under way.
     """
 
     role = "tap"
@@ -217,6 +217,13 @@ class Protect(Call[tuple[bytes, ...]], frozen=True):
     # The node and the size of each.
     pieces: Annotated[tuple[tuple[str, ShardSize], ...], Meta(min_length=1, max_length=DATA_SHARDS)]
     nodes: Annotated[tuple[str, ...], Meta(min_length=1, max_length=2)]  # The first is best asked.
+
+
+class ShareParity(PathHead, frozen=True):
+    """From the first node of a stripe's parity to the second: see `node/protecting.py`."""
+
+    folder = "halves"
+    call: Protect
 
 
 class Ending(Struct, frozen=True):

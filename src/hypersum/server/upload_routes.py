@@ -1,12 +1,13 @@
 """The endpoints that open an upload, take its bytes, or drop it."""
 
 import asyncio
+from contextlib import aclosing
 from functools import partial
 
 import msgspec
 from aiohttp import web
 
-from hypersum.errors import HypersumError, Refused
+from hypersum.errors import HypersumError, Refused, Unavailable
 from hypersum.node.receiving import SENDER_SILENCE_S
 from hypersum.node.transport import (
     POOLED_BYTES,
@@ -93,6 +94,20 @@ class UploadRoutes:
         return await respond(
             request, partial(self._node.ingest.shards.keep, head, partial(read_body, request))
         )
+
+    async def share_parity(self, request: web.Request) -> web.StreamResponse:
+        head = uploads.ShareParity.parse(request.match_info["head"])
+        keep_buffer_small(request.transport)
+        (response := web.StreamResponse()).force_close()  # Its buffers will have swollen.
+        await response.prepare(request)
+        protecting = self._node.ingest.shards.protecting
+        async with aclosing(protecting.share(head, request.content.iter_any())) as reply:
+            async for part in reply:
+                if self._node.is_stuck():
+                    raise Unavailable("this node's disk hangs, or it can call no other")
+                await response.write(part)
+        await response.write_eof()
+        return response
 
     async def upload(self, request: web.Request) -> web.Response:
         tap, name = (msgspec.convert(request.match_info[part], api.Name) for part in ("tap", "file"))
