@@ -21,7 +21,7 @@ from isal import isal_zlib
 
 from hypersum.capture import handover_gzip, handover_zstd, loaded, recipes
 from hypersum.capture.compression import NoHandOver
-from hypersum.capture.loaded import LoadedPiece
+from hypersum.capture.loaded import ArrivingPiece, LoadedPiece
 from hypersum.capture.recipes import NO_TABLES, Declined, History, Status, gzip_recipe, zstd_recipe
 from hypersum.errors import Refused
 from hypersum.native import _loops
@@ -43,6 +43,16 @@ def unprepared(data):
 
 def prepared(data):
     (piece := unprepared(data)).prepare()
+    return piece
+
+
+def arriving(data, margin_bytes=0):
+    """With no margin, its recipes meet the end of the bytes so far, wherever that is."""
+    piece, step = ArrivingPiece(len(data)), len(data) // 7 + 1
+    with patch("hypersum.capture.loaded._MARGIN_BYTES", margin_bytes):
+        for at in range(0, len(data), step):
+            piece.extend(exact(data[at : at + step]))
+    piece.prepare()
     return piece
 
 
@@ -139,6 +149,7 @@ def compare_file(rng, packed):
     except NoHandOver:
         return "left to the library" if library else "refused by the library", library
     assert ahead == verdict(packed, cuts, wrap=unprepared), "the carries too"
+    assert ahead == verdict(packed, cuts, wrap=arriving)
     assert (ahead and ([b"".join(ahead[0])], ahead[1], [])) == library
     assert not ahead or ahead[:2] == verdict(packed, cuts, stored=True)[:2], "each piece, in a rebuild"
     return "decoded" if library else "refused", library

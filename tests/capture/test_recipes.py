@@ -16,7 +16,7 @@ from hypersum.capture.compression import Content, NoHandOver
 from hypersum.capture.streams import StoredPiece
 from hypersum.errors import InvariantError, Unavailable
 from hypersum.native import _loops
-from tests.capture.fuzz_decoders import fuzz, prepared, unprepared
+from tests.capture.fuzz_decoders import arriving, fuzz, prepared, unprepared
 from tests.support.capture import made_up_blocks
 from tests.support.capture.decoding import KINDS, SKIPPABLE, contents, decode, every, traffic, zstd
 from tests.support.capture.made_up_blocks import blocks as made_up
@@ -59,6 +59,24 @@ def test_little_is_left_to_decode_once_the_carry_comes(packing, missing):
         assert b"".join(map(bytes, content)) == expected
     assert content.cut_short == cut_short == bool(missing)
     assert sum(decoded) < len(packed) * (0.4 if "gzip" in packing else 0.1)
+
+
+@pytest.mark.parametrize("start", [0, 300_007])
+def test_most_of_a_zstd_piece_is_decoded_by_the_time_it_has_arrived(start):
+    packed, decoded, usual = zstd(traffic("ordinary", 30_000_000)), [], _loops.zstd_recipe
+    *earlier, expected, _ = (found := contents(packed, cuts := [start, len(packed) - 9][not start :]))[0]
+    with patch.object(loaded.LoadedPiece, "prepare"):
+        piece = arriving(packed[start : cuts[-1]], loaded._MARGIN_BYTES)
+
+    def noting(*arguments):
+        decoded.append((result := usual(*arguments))[1] - arguments[1])
+        return result
+
+    with patch.object(_loops, "zstd_recipe", noting):
+        content = Content(piece, carry=found[2][0] if earlier else None, last=False)
+        assert b"".join(map(bytes, content)) == expected
+    assert content.hand_over() == found[2][-1]
+    assert sum(decoded) < 2**21 < len(packed) / 2
 
 
 @pytest.mark.parametrize("pack", [zstd, lambda data: gzip.compress(data, 1)], ids=["zstd", "gzip"])

@@ -194,7 +194,16 @@ def test_recipes_are_made_ahead_only_outside_a_backlog(backlog):
             stopped.append(self.is_awaited)
             return super().prepare
 
-    with in_backlog(backlog), patch("hypersum.node.chain.LoadedPiece", Piece):
+    class Arriving(Piece, loaded.ArrivingPiece):
+        def extend(self, block):
+            stopped.append(False)
+            super().extend(block)
+
+    with (
+        in_backlog(backlog),
+        patch("hypersum.node.chain.LoadedPiece", Piece),
+        patch("hypersum.node.arrivals.ArrivingPiece", Arriving),
+    ):
         simulate(with_one_file(), 0)
     assert set(stopped) == {backlog}
 

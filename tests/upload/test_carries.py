@@ -11,16 +11,18 @@ from msgspec.structs import replace
 from hypersum.capture import carry, handover_gzip
 from hypersum.capture.census import COUNTING_RULE
 from hypersum.capture.handover import DecoderCarry, OpenMember
+from hypersum.client.upload.driver import Upload
 from hypersum.errors import HypersumError
 from hypersum.plan.stored import pack
-from hypersum.protocol import api
+from hypersum.protocol import api, cutting
 from hypersum.protocol.listing import Listed
+from hypersum.protocol.uploads import CountPiece
 from hypersum.store.blobs import Blobs
 from hypersum.store.payload import TRAILER_BYTES
 from tests.capture.counting import count_pieces
 from tests.client.commands import cells_of
 from tests.support.capture.decoding import zstd
-from tests.support.upload.captures import capture, files
+from tests.support.upload.captures import capture, files, published
 
 pytestmark = pytest.mark.usefixtures("small_pieces")
 
@@ -28,6 +30,29 @@ pytestmark = pytest.mark.usefixtures("small_pieces")
 def events(cluster, message):
     lines = (line for node in cluster.nodes for line in Path(node.log).read_text().splitlines())
     return [json.loads(line) for line in lines if f'"message":"{message}"' in line]
+
+
+def test_a_piece_that_is_counted_from_memory_is_still_read_back(nine, client, day, monkeypatch, stalled_s):
+    monkeypatch.setattr(cutting, "PIECE_BYTES", 2**24)
+    (plain, cells), perform, spoiled = capture(day, 520_000), Upload._perform, []
+
+    def spoiling(upload, attempt):
+        if isinstance(call := getattr(attempt.job, "call", None), CountPiece) and call.index == 1 > len(
+            spoiled
+        ):
+            spoiled.extend(files(nine, f"captures/{upload._spreading.progress.upload}.stripe-0-1-*"))
+            with spoiled[0].open("r+b") as file:
+                file.write(b"spoiled")
+        return perform(upload, attempt)
+
+    monkeypatch.setattr(Upload, "_perform", spoiling)
+    client.upload("tap", "name", plain)
+    (receipt,) = client.receipts(day)
+    stored = files(nine, receipt.stored.stripes[0].shard(1))
+    assert spoiled and stored and not any(path.read_bytes().startswith(b"spoiled") for path in stored)
+    assert published(nine, client, day) == cells
+    counts = [event for event in events(nine, "counted") if receipt.segment.upload in event["blob"]]
+    assert any(event["was_in_memory"] for event in counts) or stalled_s()
 
 
 def test_a_carry_of_another_inflater_is_not_resumed(day, monkeypatch):

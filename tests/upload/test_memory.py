@@ -8,9 +8,12 @@ import weakref
 from contextlib import suppress
 from http.client import HTTPSConnection
 
+import pytest
+
+from hypersum.capture.loaded import prepared_bytes
 from hypersum.client.cluster import Cluster
 from hypersum.client.net.transport import MAX_IDLE, Transport
-from hypersum.node import memory
+from hypersum.node import arrivals, memory
 from hypersum.work.site import all_of
 
 
@@ -37,6 +40,33 @@ def test_a_piece_whose_carry_never_comes_is_freed_without_the_garbage_collector(
             await count()
         await asyncio.sleep(0)
         assert not pieces
+
+    gc.disable()
+    try:
+        asyncio.run(scenario())
+    finally:
+        gc.enable()
+
+
+@pytest.mark.parametrize("end", ["taken", "failed", "never counted", "too slow"])
+def test_an_arriving_piece_gives_its_memory_back_without_the_garbage_collector(monkeypatch, end):
+    monkeypatch.setattr(memory, "LENT_BYTES", prepared_bytes(size := 2**21))
+    monkeypatch.setattr(arrivals, "HOLD_S", 0 if end in ("never counted", "too slow") else 999)
+    held = arrivals.Arrivals(loans := memory.Loans())
+
+    async def scenario():
+        with held.of(size, is_wanted=True) as arrival, held.of(size, is_wanted=True) as beyond_the_loans:
+            piece = weakref.ref(arrival.piece)
+            while end == "too slow" and arrival.piece:
+                await asyncio.sleep(0)
+            arrival.extend(memoryview(b"x" * size))
+            arrival.blob = "name" * (end != "failed")
+            assert not beyond_the_loans.piece
+        while end == "never counted" and arrival.piece:
+            await asyncio.sleep(0)
+        assert not held.take("other") and bool(held.take("name")) == (end == "taken")
+        with loans.of(memory.LENT_BYTES) as is_free:
+            assert is_free and not piece()
 
     gc.disable()
     try:

@@ -170,8 +170,10 @@ class Content:
         is_piece, is_stored = bool(carry or not last), isinstance(stream, StoredPiece)
         self._is_stored_piece = is_piece and is_stored
         self.source.may_decline = is_piece or is_stored or bool(self._rewind)
-        if isinstance(stream, LoadedPiece) and carry:
-            self.source.next_recipe = stream.next_recipe
+        if isinstance(stream, LoadedPiece):
+            # A first piece of gzip has never used recipes, and stored carries show that.
+            own = stream.next_recipe
+            self.source.next_recipe = lambda codec, at: own(codec, at) if carry or codec == "zstd" else None
             self.source.piece_start = self._state.offset + len(self._state.held) + self._state.zeros
         self._codec: Codec | None = None  # Of the latest member.
         self._known_bytes = 0  # The file has at least so many.

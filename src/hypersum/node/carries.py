@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Literal
 
 from hypersum.capture import ahead
@@ -69,13 +70,14 @@ class Carries:
             with self._counting.first():
                 await self._follower.peers.call(target.endpoint, PassCarry(upload, index, halves))
 
+        # This connects while a half is being made. A large request closes its connection.
+        greet = partial(self._follower.peers.call, target.endpoint, HasBlobs(()))
         try:
             if decoder:
-                # This connects while they are being made. A large request closes its connection.
-                await all_of(self._follower.peers.call(target.endpoint, HasBlobs(())) for _ in HALVES)
+                await greet()
                 await asyncio.wait([decoder, carry], return_when=asyncio.FIRST_COMPLETED)
             if decoder and not carry.done():
-                await send({"decoder": decoder.result()})
+                await all_of([send({"decoder": decoder.result()}), greet()])
                 await send({"rest": ahead.halves(await carry)[1]})
             else:
                 await send(dict(zip(HALVES, ahead.halves(await carry), strict=True)))

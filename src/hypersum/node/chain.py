@@ -13,6 +13,7 @@ from hypersum.capture.ahead import DecodedAhead
 from hypersum.capture.census import ONLY_PACKETS, PieceCensus
 from hypersum.capture.compression import Content
 from hypersum.capture.loaded import LoadedPiece, prepared_bytes
+from hypersum.node.arrivals import Arrivals
 from hypersum.node.carries import Carries
 from hypersum.node.counting import Counting
 from hypersum.node.memory import Loans
@@ -45,10 +46,12 @@ class PieceJob:
         self._left, self._loan = Event(), ExitStack()
         self._compacts, self._last = self.ticket.tap == COMPACTION, self.call.next_node is None
         kept = self.kept
-        self._piece = LoadedPiece(partial(self.storage.blobs.load, kept.blob, kept.checksum, kept.size))
+        self._load = partial(self.storage.blobs.load, kept.blob, kept.checksum, kept.size)
 
-    async def run(self, loans: Loans, next_node: Member | None) -> tuple[Counted, bool]:
+    async def run(self, loans: Loans, arrivals: Arrivals, next_node: Member | None) -> tuple[Counted, bool]:
         """Return the count, and whether the next node took the carry. Raises TimeoutError if none comes."""
+        self._piece = (arrived := arrivals.take(self.kept.blob)) or LoadedPiece(self._load)
+        self.trace["was_in_memory"] = bool(arrived)
         # In a backlog it is only loaded. No file gains from a quick chain, and working ahead takes memory.
         beat = self.storage.follower.heartbeat
         self._piece.is_awaited = is_backlog = bool(beat and beat.pause_s)
@@ -58,7 +61,8 @@ class PieceJob:
             hurries = is_lent and not (is_backlog or self._compacts)
             ahead = asyncio.ensure_future(self._work_ahead(loads=is_lent, decodes=hurries))
             steps: list[Any] = [ahead, self._count(ahead), self._pass_on(next_node, hurries=hurries)]
-            _, (carry, piece), passed = await all_of(steps)
+            steps += [self._read_back(ahead)] if arrived else []
+            _, (carry, piece), passed, *_ = await all_of(steps)
         digests = carry_digest(carry), carry_digest(None if self._last else self._made.result())
         return Counted(self.kept.checksum, *digests, piece), passed
 
@@ -79,6 +83,11 @@ class PieceJob:
         if made:
             self._decoded.set_result(made)
         return content
+
+    async def _read_back(self, ahead: Awaitable[Ahead]) -> None:
+        """Every count shows that the disk has its piece, even one that doesn't need it from there."""
+        await ahead
+        await asyncio.to_thread(self._load)
 
     def _on_decoder(self, half: bytes) -> None:
         self._piece.is_awaited = True
