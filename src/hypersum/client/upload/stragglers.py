@@ -1,7 +1,7 @@
 """Tells which of an upload's jobs have taken far longer than its others did, on a node that still answers."""
 
 from collections import defaultdict, deque
-from collections.abc import Hashable, Mapping
+from collections.abc import Callable, Hashable, Mapping
 from math import inf
 from typing import Generic, TypeVar
 
@@ -20,6 +20,11 @@ class Stragglers(Generic[J]):
     def watch(self, kinds: Mapping[J, Kind], now_s: float) -> None:
         """These are the jobs that now wait for nothing but their node."""
         self._watched = {job: self._watched.get(job, (kind, now_s)) for job, kind in kinds.items()}
+
+    def restart(self, has_got_further: Callable[[J], bool], now_s: float) -> None:
+        """To give such a job to another node would throw away most of it."""
+        for job in filter(has_got_further, list(self._watched)):
+            self._watched[job] = self._watched[job][0], now_s
 
     def late(self, now_s: float, slack_s: float) -> list[J]:
         usual_s = {like: sorted(took)[len(took) // 2] for like, took in self._took_s.items() if len(took) > 1}
