@@ -211,9 +211,8 @@ class Tap:
         if isinstance(job, calls.OpenUpload):
             yield from self.sleep(0.04)
             step = int(world.now_s / 0.6)
-            return calls.Lease(
-                "u", tuple(world.place(step + at) for at in range(len(job.runs))), frozenset(), b"t"
-            )
+            places = tuple(world.place(step + at) for at in range(len(job.runs)))
+            return calls.Lease("u", places, frozenset(), b"t", is_roomy=NODES >= 20 * TAPS)
         yield from doing(Task(node := world.nodes[job.node], CALL_S))
         if isinstance(job, Put):
             return (yield from self.put(job, node))

@@ -78,6 +78,7 @@ class Lease(Struct, frozen=True):
     # Instead of all that, from a busy control node: the addresses of other nodes to ask, by id.
     ask: dict[str, str] = {}
     mirror: bool = False  # The tap's setting now. The ticket has the one with which the upload began.
+    is_roomy: bool = False  # Even in a close, the nodes that make parity will have nothing else to do.
 
 
 class OpenUpload(Call[Lease], frozen=True):
