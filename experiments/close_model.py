@@ -19,6 +19,7 @@ from statistics import mean, median
 from hypersum.client.net import link
 from hypersum.client.upload import machine, node_choice, parity_choice
 from hypersum.client.upload.machine import Put, Spreading
+from hypersum.control.uploads.stripe_placement import ROOMY_NODES
 from hypersum.protocol import cutting
 from hypersum.protocol import uploads as calls
 
@@ -212,7 +213,7 @@ class Tap:
             yield from self.sleep(0.04)
             step = int(world.now_s / 0.6)
             places = tuple(world.place(step + at) for at in range(len(job.runs)))
-            return calls.Lease("u", places, frozenset(), b"t", is_roomy=NODES >= 20 * TAPS)
+            return calls.Lease("u", places, frozenset(), b"t", is_roomy=NODES >= ROOMY_NODES * TAPS)
         yield from doing(Task(node := world.nodes[job.node], CALL_S))
         if isinstance(job, Put):
             return (yield from self.put(job, node))

@@ -38,6 +38,7 @@ SLOW = 2.5  # Times the median. A sender that finds such a node idle still passe
 # Otherwise the fastest machines fill first, and moving their data afterwards slows every round.
 FULLER, LEAST_WEIGHT, MOST_WEIGHT = 0.04, 0.5, 4.0
 CHANCE_PIECES = 16  # Disks count as holding so many more, since nearly empty ones differ by chance.
+ROOMY_NODES = 20  # For each tap. A file has 18 shards, so then no node need take two in a close.
 BACKLOG_S = 10.0  # No close keeps most nodes busy for so long.
 
 
@@ -82,7 +83,8 @@ class Slots:
         self._term.leases.renew(upload, request)
         # One missed heartbeat is enough where the sender has missed the node too.
         down = state.down | (state.quiet & request.doubted) if request.wary else ()
-        return Lease(upload, placements, frozenset(down), absent_zones=self._absent_zones)
+        is_roomy = len(state.layout.ring) >= ROOMY_NODES * max(len(state.listed_taps), len(self._term.leases))
+        return Lease(upload, placements, frozenset(down), absent_zones=self._absent_zones, is_roomy=is_roomy)
 
     def _place_runs(self, request: OpenUpload) -> tuple[tuple[Placement, ...], ...]:
         step = self._prepare()
