@@ -1,6 +1,7 @@
 """`hypersum node`."""
 
 import os
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -11,6 +12,7 @@ from hypersum.errors import Denied, HypersumError
 
 # Between collections. With Python's 700, passes over a day of appends take an eighth of a coordinator's time.
 COORDINATORS_YOUNG_OBJECTS = 20_000
+COORDINATORS_SWITCH_S = 0.0002  # While a thread plans a round, the loop waits so long after each system call.
 
 
 def node(
@@ -106,6 +108,7 @@ def node(
     gc.freeze()
     if me.control:
         gc.set_threshold(COORDINATORS_YOUNG_OBJECTS)
+        sys.setswitchinterval(COORDINATORS_SWITCH_S)
     if isinstance(node, Front):
         node.fork()
     try:

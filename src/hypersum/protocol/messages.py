@@ -25,6 +25,13 @@ from hypersum.protocol.view import Tokens
 from hypersum.protocol.witness import NO_COMMIT, Proof, Witness
 
 PROTOCOL = 8
+SIZE_BITS = 8
+_SIZES = "used_bytes", "free_bytes", "spare_bytes", "volume_free_bytes", "quota_left_bytes"
+
+
+def _roughly(size: int) -> int:
+    dropped = max(0, size.bit_length() - SIZE_BITS)
+    return size >> dropped << dropped
 
 
 class Echo(Struct, frozen=True):
@@ -53,8 +60,12 @@ class Echo(Struct, frozen=True):
         return Witness(self.journalled_in, self.journalled)
 
     def digest(self) -> int:
-        """Hash all but the clocks and meters, which never stand still and may be a few seconds old."""
-        report = replace(self.report, clock_s=0, cpu_s=0, memory_bytes=0, busy=0, unread_s=None)
+        """Hash all but the clocks and meters, which never stand still and may be a few seconds old.
+
+        Nor does a disk's room, so only its first digits count. The less is left, the sooner a change shows.
+        """
+        sizes = {name: _roughly(size) for name in _SIZES if (size := getattr(self.report, name))}
+        report = replace(self.report, clock_s=0, cpu_s=0, memory_bytes=0, busy=0, unread_s=None, **sizes)
         return xxh3_64_intdigest(msgpack.encode(replace(self, report=report, sent_s=0, seal=b"")))
 
 

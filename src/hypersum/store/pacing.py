@@ -12,6 +12,7 @@ from typing import TypeVar, cast
 T = TypeVar("T")
 
 STRIDE = 250  # Items to a turn, for those that take 10 to 100 microseconds each.
+TURN_S = 0.001  # A call takes dozens of the loop's turns, and waits in each for all such loops.
 STINT_S = 0.02
 
 
@@ -19,10 +20,12 @@ async def paced(
     items: Iterable[T], rest_s: Callable[[], float] = lambda: 0, stride: int = STRIDE
 ) -> AsyncIterator[T]:
     """Yield the items, and let other tasks run now and then. They mustn't change `items`."""
+    until_s = monotonic() + TURN_S
     for count, item in enumerate(items, 1):
         yield item
-        if count % stride == 0:
-            await asyncio.sleep(rest_s())
+        if count % stride == 0 or monotonic() > until_s:
+            await asyncio.sleep(0 if count % stride else rest_s())
+            until_s = monotonic() + TURN_S
 
 
 class Stints:

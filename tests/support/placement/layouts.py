@@ -15,7 +15,8 @@ def changed(layout, groups=(), members=()):
 def settled(layout, rng):
     layout = changed(layout, slot_plans.grown(layout, lambda: rng.randbytes(5).hex()))
     disks = {member.id: Space(0, 1, 0) for member in layout.ring}
-    sizes = {group: {} for group in slot_plans.unsound(layout, disks, disks)}
+    unsound = filter(slot_plans.unsound(layout, disks, disks), layout.groups.values())
+    sizes = {group.id: {} for group in unsound}
     layout = changed(layout, slot_plans.outcome(slot_plans.mended(layout, disks, sizes, disks)))
     return changed(layout, slot_plans.outcome(slot_plans.evened_by_count(layout, disks)))
 

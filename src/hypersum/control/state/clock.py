@@ -4,6 +4,7 @@ from collections.abc import Collection
 from statistics import median_high, median_low
 
 AGREE_S = 60.0
+FOLLOW_S = 2.0  # Reports take varying times to come, and following that would make time run backwards.
 
 
 class Clock:
@@ -14,27 +15,31 @@ class Clock:
         self.doubt_s = 0.0  # Until then, half of those heard may say that it is so much later than `now_s`.
         self._offset_s = wall_s - steady_s
         self._offsets_s: dict[str, float] = {}
+        self._apart: set[str] = set()  # The nodes whose time is worth following.
 
     def now_s(self, steady_s: float) -> float:
         return steady_s + self._offset_s
 
     def heard(self, node: str, wall_s: float, steady_s: float) -> None:
-        self._offsets_s[node] = wall_s - steady_s
+        self._offsets_s[node] = offset_s = wall_s - steady_s
+        (self._apart.add if abs(offset_s - self._offset_s) > FOLLOW_S else self._apart.discard)(node)
 
     def settle(self, voters: Collection[Collection[str]]) -> None:
         """Take the time of most voters. Without such a majority, time runs on from the last one.
 
         A voter is a machine's nodes, since they all read one clock.
         """
+        if self.agreed and 4 * len(self._apart) <= len(voters):
+            return  # It would take half of a majority to move the time.
         heard_s = ([self._offsets_s[node] for node in nodes if node in self._offsets_s] for nodes in voters)
         if not (offsets_s := [median_low(own_s) for own_s in heard_s if own_s]):
             return
         middle_s = median_low(offsets_s)
         majority = 2 * sum(abs(offset_s - middle_s) <= AGREE_S for offset_s in offsets_s) > len(voters)
         if majority or not self.agreed:
-            # Reports take varying times to come, and following that would make time run backwards.
-            if abs(middle_s - self._offset_s) > 2:
+            if abs(middle_s - self._offset_s) > FOLLOW_S:
                 self._offset_s = middle_s
+                self._apart = {n for n, at_s in self._offsets_s.items() if abs(at_s - middle_s) > FOLLOW_S}
             self.agreed = majority
             self.doubt_s = 0 if majority else median_high(offsets_s) - middle_s
 

@@ -50,7 +50,9 @@ class Loads:
         A node's uploads don't show it, since a sender's later shards wait for its earlier ones.
         """
         queue = self._queues[node]
-        if queue.report is not report or queue.step != step:
+        if not queue.owed:
+            queue.report, queue.step, queue.overdue = report, step, 0
+        elif queue.report is not report or queue.step != step:
             owed, done = queue.owed, max(0, report.shards - (queue.report or report).shards)
             lapsed = step - (LAPSE_STEPS if report.uploads else LAPSE_STEPS // 5)
             while owed and (done > 0 or owed[0][0] < lapsed):

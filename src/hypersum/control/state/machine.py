@@ -6,6 +6,7 @@ An event that is refused raises before anything has changed. The days are not he
 
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Set
+from functools import lru_cache
 from random import Random
 from typing import assert_never
 
@@ -48,6 +49,18 @@ def speaks_truly(entries: Mapping[str, bytes]) -> bool:
 
 def shape_of(settings: Settings) -> Shape:
     return Shape(tile_cells=settings.tile_cells, fan_in=settings.fan_in)
+
+
+@lru_cache(maxsize=1)
+def _by_clock(layout: Layout) -> Collection[list[str]]:
+    """Group the nodes in service. One key has one vote, whatever machines its nodes say they are on."""
+    clocks, by_host = defaultdict[str, list[str]](list), dict[str, str]()
+    for member in (member for member in layout.members.values() if member.state == "in"):
+        machine = layout.machine_of(member.id)
+        if member.enrolled_s:
+            machine = by_host.setdefault(key_host(member.address), machine)
+        clocks[machine].append(member.id)
+    return clocks.values()
 
 
 class State:
@@ -348,7 +361,7 @@ class State:
             self._tables.honour_admins(last.tokens.admins)
         self.fullness = fullness(self.layout, self.reports)
         self.short_of_room, self.crowded = self.fullness.short, self.fullness.crowded
-        self.clock.settle(self._by_clock())
+        self.clock.settle(_by_clock(self.layout))
         yield from self._claims.on_beat_end(self.members.values())
         self._liveness.on_beat_end(self.members.values(), steady_s)
         yield from self.slowness.on_beat_end(self.down, steady_s, is_busy=beat.is_busy)
@@ -366,16 +379,6 @@ class State:
         gone = [n for n in self.down if self.members[n].state == "in" and self.is_long_gone(n)]
         for node in sorted(gone) if gone and not self.mostly_silent else ():
             yield from self._tables.put_member(replace(self.members[node], state="out"))
-
-    def _by_clock(self) -> Collection[list[str]]:
-        """Group the nodes in service. One key has one vote, whatever machines its nodes say they are on."""
-        clocks, by_host, layout = defaultdict[str, list[str]](list), dict[str, str](), self.layout
-        for member in (member for member in self.members.values() if member.state == "in"):
-            machine = layout.machine_of(member.id)
-            if member.enrolled_s:
-                machine = by_host.setdefault(key_host(member.address), machine)
-            clocks[machine].append(member.id)
-        return clocks.values()
 
     def _raise_watermark(self, listed: events.OwnersListed) -> Iterator[Effect]:
         self.watermark = self.watermark.raised(listed.floor, listed.open_ids)

@@ -10,11 +10,11 @@ A group is on as many machines as its zones allow, and no move for room or evenn
 from bisect import bisect_left, insort
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
 from heapq import merge, nlargest, nsmallest
 from itertools import islice
 from math import inf
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from hypersum.control.state.spreading import MARGIN
@@ -38,8 +38,7 @@ Sizes = Mapping[str, Mapping[str, int]]  # By group and node, the bytes that bel
 Plan = Iterator[Mapping[str, Group]]  # The groups changed so far, after each short step of planning.
 
 
-@dataclass(frozen=True)
-class Space:
+class Space(Struct, frozen=True, gc=False):
     """A disk that may take slots."""
 
     used: int
@@ -264,8 +263,8 @@ def grown(layout: Layout, new_id: Callable[[], str]) -> list[Group]:
     return list(table.changed.values())
 
 
-def unsound(layout: Layout, disks: Mapping[str, Space], keeping: Collection[str]) -> list[str]:
-    """Return the groups that `mended` may change: with a vacant or doomed slot, or too close together."""
+def unsound(layout: Layout, disks: Mapping[str, Space], keeping: Collection[str]) -> Callable[[Group], bool]:
+    """Return whether `mended` may change a group: with a vacant or doomed slot, or too close together."""
     table = _Table(layout, disks, {})
 
     def is_unsound(group: Group) -> bool:
@@ -281,7 +280,7 @@ def unsound(layout: Layout, disks: Mapping[str, Space], keeping: Collection[str]
         crowded = max(table.zones(group.nodes).values(), default=0) > table.zone_cap
         return crowded and bool(table.pick(group.nodes, crowding=False))
 
-    return [group.id for group in layout.groups.values() if is_unsound(group)]
+    return is_unsound
 
 
 def mended(

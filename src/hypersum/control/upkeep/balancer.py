@@ -7,10 +7,11 @@ since the journal may have nowhere to be written until a slot has moved.
 import asyncio
 from collections import Counter
 from collections.abc import Collection
-from dataclasses import replace
 from math import inf
 from statistics import fmean
 from time import monotonic
+
+from msgspec.structs import replace
 
 from hypersum.control.audit import room_estimates
 from hypersum.control.audit.blob_index import Holding, Holdings
@@ -67,10 +68,10 @@ class Balancer:
             working = max([working, *trouble.needs.values()])
         return {
             m.id: Space(
-                used=r.used_bytes + shift[m.id],
+                used=r.used_bytes + shift.get(m.id, 0),
                 capacity=r.used_bytes + r.free_bytes,
-                room=r.spare_bytes - shift[m.id],
-                ready=r.spare_bytes - inflow[m.id] - working,
+                room=r.spare_bytes - shift.get(m.id, 0),
+                ready=r.spare_bytes - inflow.get(m.id, 0) - working,
                 is_slow=m.id in state.slow,
             )
             for m in state.layout.ring
@@ -123,10 +124,9 @@ class Balancer:
             return
         self._mended, self._mended_s, disks = seen, monotonic(), self._disks()
         keeping = {m.id for m in layout.ring if not (m.id in state.full and state.reports[m.id].failing)}
-        names = {
-            *slot_plans.unsound(layout, disks, keeping),
-            *(group for group, _ in stuck),
-        } & layout.groups.keys()
+        is_unsound = slot_plans.unsound(layout, disks, keeping)
+        names = {group.id async for group in paced(layout.groups.values()) if is_unsound(group)}
+        names |= {group for group, _ in stuck} & layout.groups.keys()
         if names and disks:
             sizes = await self._sizes(layout, names)
             plan = slot_plans.mended(layout, disks, sizes, keeping, stuck, self._vacated)
