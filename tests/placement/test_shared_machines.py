@@ -22,6 +22,17 @@ from tests.support.placement.shared_machines import found, on_disks, stated, unt
 SIX = "aa bb cc aa bb cc"  # A word for each machine, with the zone of each of its nodes.
 
 
+async def require_health(site):
+    """After 15 s the disks may still be evening out. Nothing else may show, and that must end."""
+    await asyncio.sleep(15)
+    clean = 0
+    async with asyncio.timeout(120):
+        while clean < 3:
+            assert (reasons := await site.health()).keys() <= {"moving"}, reasons
+            clean = 0 if reasons else clean + 1
+            await asyncio.sleep(site.settings.audit_every_s)
+
+
 @pytest.mark.parametrize(
     ("shape", "expected", "is_coded"),
     [
@@ -41,8 +52,8 @@ def test_what_is_written_is_spread_with_no_help_from_the_audits(tmp_path, shape,
             await site.fill(range(-4, 0), sizes=(STRIPED, STRIPED, 20))
             assert await on_disks(site, machines) == expected
         await until_exact(site, counts=({3}, {1} if is_coded else set()))
-        await asyncio.sleep(15)
-        assert (await stated(site), await site.health()) == (expected, {})
+        await require_health(site)
+        assert await stated(site) == expected
 
     run(scenario, tmp_path)
 
@@ -68,8 +79,7 @@ def test_data_that_was_placed_by_node_moves_apart_and_the_truth_is_told_meanwhil
             go.set()
         await until_both_are(site, machines, 2)
         await until_exact(site, counts=({3}, {1}) if shape == SIX else None)
-        await asyncio.sleep(15)
-        assert await site.health() == {}
+        await require_health(site)
         site.destroy(*machines[-1], *machines[-2 if shape == SIX else 0])
         await site.publish(day_after(-1), api.Rebuild)
 
