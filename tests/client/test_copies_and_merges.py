@@ -431,12 +431,16 @@ def test_an_append_that_is_a_copy_goes_again_with_what_follows_it(size, writers)
     with_days(scenario)
 
 
-def test_an_append_is_no_merge_and_is_compared_with_no_other_tap():
+@pytest.mark.parametrize(
+    ("cut", "tap", "why", "counted"),
+    [(slice(3000, 3500), "a", "every packet of", 2000), (slice(6000, None), "b", "is a copy", 6000)],
+)
+def test_a_followed_file_counts_up_to_an_append_that_is_a_merge_or_another_taps_copy(cut, tap, why, counted):
     async def scenario(days):
-        await days.send(wire.pcap(small := link()[3000:3500]))
-        await days.send(wire.pcap(link()[6000:]), tap="b")
-        await follow(days, link(), 2000)
-        await require_all(days, small, link()[6000:], link())
+        await days.send(wire.pcap(link()[cut]), tap=tap)
+        with pytest.raises(Refused, match=why):
+            await follow(days, link(), 2000)
+        await require_all(days, link()[cut], link()[:counted])
 
     with_days(scenario)
 
