@@ -28,7 +28,8 @@ async def require_health(site):
     clean = 0
     async with asyncio.timeout(120):
         while clean < 3:
-            assert (reasons := await site.health()).keys() <= {"moving"}, reasons
+            reasons = await site.health()
+            assert reasons.keys() <= {"moving"}, reasons
             clean = 0 if reasons else clean + 1
             await asyncio.sleep(site.settings.audit_every_s)
 
