@@ -402,7 +402,7 @@ def test_the_table_goes_on_beside_a_backlogs_last_files_but_not_beside_later_one
             term.leases.renew(last, LARGE)
             term.saturation.note([1], asyncio.get_running_loop().time())
             await asyncio.sleep(0.5)
-        for _ in range(10):
+        for _ in range(int(2 * TAIL_S)):
             term.leases.renew(last, LARGE)
             await asyncio.sleep(1)
             assert not term.table_waits() and not term.state.stands_back

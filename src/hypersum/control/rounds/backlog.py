@@ -32,8 +32,11 @@ class Backlog:
 
     @property
     def goes_on(self) -> bool:
-        """Whether the large uploads that are under way are still its own, and so no sign of a close."""
-        return self.is_recent and self._term.leases.large_began_s <= self._own_s
+        """Whether the large uploads that are under way are still its own, and so no sign of a close.
+
+        Its last sender may go on for minutes, in which the table can catch up.
+        """
+        return self._term.leases.backlog or self._term.leases.large_began_s < self._own_s
 
     def allows_merging(self, had: int, new: int) -> bool:
         """Whether a background round that adds `new` receipts to those it `had` may merge and move tiles.
