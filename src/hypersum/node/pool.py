@@ -7,6 +7,8 @@ import aiohttp
 from aiohttp.client_proto import ResponseHandler
 from aiohttp.connector import Connection
 
+from hypersum.node import memory
+
 MOST_IDLE = 256  # Each takes about 400 KiB at both ends. A close on 1,000 nodes uses about half as many.
 
 
@@ -22,6 +24,7 @@ class Pool(aiohttp.TCPConnector):
         link = connection.protocol
         assert link is not None
         self._idle.pop(link, None)
+        memory.connections.add(link)
         connection.add_callback(partial(self._on_released, link))
         return connection
 
