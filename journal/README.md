@@ -80,6 +80,7 @@ The testers, reviewers and developers that it names were language models.
 | [table-loops](table-loops.md) | The table's block, which has each link once and a strip for each field, and the loops that sort, code and add rows |
 | [table-rounds](table-rounds.md) | The table is added straight after the links, from the upload's leaves. In their own round it made a close's round half as long again |
 | [table-steps](table-steps.md) | The table's steps stand still for a close, and nothing is merged in a backlog. A row costs the same at each level, so what counts is how often it is written |
+| [full-size-close](full-size-close.md) | The close on 2,000 nodes and after a full day, beside its floor, before and after the work on it |
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of a full day, and of 2,000 nodes, beside its limit. A backlog is busy, a close waits, and slow machines make the tails |
 | [found-by-reading](found-by-reading.md) | Reading the rewritten data path found eleven faults that its tests had missed, five of them in migrating days that had already lost something |
 | [generator](generator.md) | A generated day's truth is a linear checksum and a few planted hosts, so 60 billion packets can be checked from a small report from each machine |

@@ -7,3 +7,68 @@ One machine can't hold 2,000 nodes or a day's 60 billion packets, and its nodes 
 1. **On 2,000 nodes with 40 taps, where does a close's time go,** straight after a backlog, at rest, under faults and beside readers? What do idle workers wait for? At four nodes to a core that needs 109 machines.
 2. **Does a full day of 60 billion packets still close with every cell right,** now that the guard and the disks' checks have been rewritten, and where does its time go? Its files need about 450 disks.
 3. **After the changes that those two suggest, is the worst of ten closes within twice the floor?**
+
+## The method
+
+It is that of [the earlier runs](where-the-time-goes.md#the-method). Each run is a single one, with TLS, syncs and all copies on, and each had other machines.
+**A close's limit is the floor:** the best of three tries in which each of the 40 taps sends its 248 MB once through TLS to six machines that only write and sync it. The slowest tap decides it.
+Idle time is named after the requests that the node had under way. A worker with *no work* had none: nobody had given it a task yet.
+
+## Before: 2,000 nodes, at `86c66224`
+
+1,995 workers shared 63 hosts of eight cores, beside five control nodes and 40 one-core taps. The taps sent a day's 11,517 files, shrunk to 600 million packets, and then last files of full size.
+**Every answer and all 222 million cells were right.** The floor was 3.1 s, and the median tap's 1.8. *Busy* is a host's computing and sending together, which this run didn't tell apart.
+
+| Seconds from the step's start | In all | Half | 90% | Last | Until the 90% | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| **Backlog,** whose limit is about 9: taps | 150 | 108 | 123 | 150 | Computing 31%, waiting for nodes 30%, sending 15%, host 11% | A slower machine, whose host took 37% |
+| **Close after it:** taps | 9.6 | 4.7 | 5.5 | 6.0 | Waiting for nodes 32%, computing 21%, sending 18%, host 15% | Waiting for others |
+| Then adding | | 7.1 | 7.7 | 8.2 | No work 38%, busy 35%, host 16%, waiting for reads 5% | A slower machine |
+| **Ordinary close:** taps | 9.4 | 3.2 | 3.9 | 4.6 | Computing 27%, sending 23%, host 20%, waiting for nodes 16% | Their hosts took 35% |
+| Counting, 598 workers | | 2.1 | 3.0 | 4.3 | Busy 43%, no work 32%, waiting for a tap's bytes or a carry 12%, host 10% | They waited for the last taps |
+| Adding, 1,215 workers | | 6.2 | 6.8 | 8.6 | Busy 41%, no work 38%, host 14%, waiting for reads 3% | Three levels in turn. The last one's host took 56% |
+| **2,000 packets a tap:** taps | 3.8 | 0.9 | 1.1 | 1.5 | Waiting for nodes 57%, computing 22% | Waiting for others |
+| Then adding, 795 workers | | 2.2 | 2.5 | 3.3 | No work 52%, busy 27%, host 15% | Its host took 40% |
+| **Late scanner:** adding, from 4.7 | 12.5 | 6.1 | 8.4 | 9.5 | Busy 40%, no work 36%, host 16% | More work: 3.4 times the CPU |
+| **Coordinator and 1% killed:** taps | 12.4 | 6.2 | 6.4 | 6.6 | Waiting for nodes 54% | All waited for the new coordinator |
+| Then adding | | 9.1 | 10.0 | 10.6 | No work 51%, busy 30%, host 13% | Waiting for reads, and its host |
+| **Its zone paused:** taps | 17.5 | 8.1 | 8.2 | 9.2 | Waiting for nodes 50% | The same |
+| Then adding | | 12.1 | 13.1 | 14.3 | Busy 40%, no work 36%, host 15% | A slower machine |
+
+A third ordinary close took 8.6 s, one under `send --watch` 2.9, and one beside 30 heavy readers 11.6. **`verify` deposed the coordinator:** its 2,041 readers were answered in 20 s, but every control node grew to between 1.6 and 2.5 GiB. The first start took 75 s.
+
+| Requests in an ordinary close | Count | Typical, s | Slowest 1% |
+| --- | --- | --- | --- |
+| A shard | 705 | 0.7 | 1.4 |
+| A task of adding | 1,507 | 0.35 | 1.0 |
+| Reading a slice | 27,066 | 0.006 | 0.18 |
+| A copy of a tile | 2,265 | 0.011 | 0.18 |
+
+## Before: a full day, at `86c66224`
+
+454 one-core workers generated and sent 60 billion packets. We asked for 500 machines in all, since more had been refused twice. **Every answer and all 2.2 billion cells were right,** and no sound node was called down.
+The floor was 2.2 s, and the median tap's 1.95. By that median, the backlog's limit is about 200 s, counted as in the earlier runs.
+
+| Seconds from the step's start | In all | Half | 90% | Last | Until the 90% | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| **Backlog,** 454 senders | 431 | 390 | 412 | 431 | Computing 42%, sending 28%, host 15%, waiting 13% | Nothing of their own |
+| **Close after it:** taps | **53.5** | 29.1 | 29.7 | 34.8 | **Waiting for nodes 86%** | Their leases were held for 25 s, behind a round of the backlog |
+| Then adding | | 51.7 | 52.0 | 52.9 | Computing 34%, no work 28%, sending 17% | The backlog's last 1,437 files took a round of their own first |
+| **Ordinary close:** taps | 5.9 | 3.4 | 3.6 | 4.0 | Computing 34%, sending 26%, waiting for nodes 18%, host 16% | Slower machines |
+| Counting, 404 workers | | 2.5 | 3.2 | 3.8 | No work 36%, computing 20%, waiting for a tap's bytes or a carry 18%, sending 17% | They waited for the last taps |
+| Adding, 432 workers | | 4.8 | 5.3 | 5.7 | **No work 64%,** computing 15%, sending 10% | More work: 2.2 times the CPU |
+| **2,000 packets a tap:** adding, from 1.0 | 4.5 | 3.2 | 3.4 | 3.7 | No work 78% | All waited for the coordinator, which used a whole core |
+| **Late scanner:** adding, from 3.8 | 9.2 | 4.9 | 6.5 | 7.0 | No work 61%, computing 18% | More work, and its host took 36% |
+| **Coordinator and 1% killed:** taps | 11.9 | 6.4 | 6.5 | 6.7 | Waiting for nodes 58% | All waited for the new coordinator |
+| Then adding | | 7.8 | 9.0 | 9.9 | No work 67%, computing 12% | Waiting for reads |
+
+Another ordinary close took 6.5 s. Bytes could be read 79 s after the first publication. In the backlog the median worker's memory peaked at 956 MiB, and the largest at 1,148.
+
+| Requests in the backlog | Count | Typical, s | Slowest 1% |
+| --- | --- | --- | --- |
+| A shard | 213,137 | 1.4 | 5.7 |
+| Counting a piece | 162,870 | 2.0 | 8 |
+| A task of adding | 66,350 | 2.8 | 16 |
+| Reading slices | 754,923 | 0.09 to 0.13 | 1 to 1.4 |
+
+**So an ordinary close mostly waits.** Its taps take 1.5 to 1.8 floors, and then its round takes as long again on 2,000 nodes, with over a third of the workers' time unused. A close after a full backlog pays for all that the rounds have not kept up with.

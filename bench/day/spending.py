@@ -50,7 +50,8 @@ def _wait(requests: watched.Requests, *, is_sending: bool) -> str:
 class Sampler:
     """Runs from its making until `read`."""
 
-    def __init__(self, folder: Path, node: OwnNode, speed_ms: float) -> None:
+    def __init__(self, folder: Path, node: OwnNode, speed_ms: float, *, shares_host: bool) -> None:
+        self._shares_host = shares_host
         self._file, self._node, self._speed_ms = watched.file_of(folder), node, speed_ms
         self._processes: dict[tuple[str, int | None], int] = {}  # The CPU of each, when it was last seen.
         self._samples: list[Sample] = []
@@ -75,6 +76,8 @@ class Sampler:
             self._processes[key] = max(_process_ms(key[1]), self._processes.get(key, 0))
         for (name, _), ms in self._processes.items():
             found[f"{name} computes"] += ms
+        if self._shares_host:  # Its neighbours' work can't be told from its own, so all programs are one.
+            found = Counter({"its host computes": ticks[0] + ticks[1]})
         # What is left of a busy core is the kernel's network and any tunnel.
         found["sending"] = sum(ticks) - idle - disk - stolen - found.total()
         found.update({"idle": idle, "waits for its disk": disk, "taken by its host": stolen})

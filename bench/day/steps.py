@@ -124,7 +124,8 @@ class Run:
         if machine.is_client:
             self._meeting.note(reports.Began(self._job, self._step, go.at_s, coordinator, go.lost))
         meter = Meter(machine, self._node)
-        sampler = spending.Sampler(machine.data, self._node, self._speed_ms)
+        shares_host = bool(self._job.worker_hosts) and machine.index in self._job.workers
+        sampler = spending.Sampler(machine.data, self._node, self._speed_ms, shares_host=shares_host)
         yield go
         self._meeting.gather(self._reports)
         if machine.is_client:  # Judging a run in progress would take this machine's core from its closes.
