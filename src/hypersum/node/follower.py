@@ -259,7 +259,8 @@ class Follower:
             # A restore brings back what the node said of itself before, such as its old zone.
             own = next((member for member in view.members if member.id == self.me.id), self.me)
             self._mislisted = replace(own, state="in", drained=False, changed=0) != self.me
-            self.layout = Layout(view.members, view.groups)
+            if not self.view or view.checksum != self.view.checksum:  # Much is worked out once for each.
+                self.layout = Layout(view.members, view.groups)
             self._grants = {grant.digest: grant.token for grant in view.grants}
             self._shut_out(view)
         if view is not self.view or not self.heartbeat or heartbeat.liveness != self.heartbeat.liveness:

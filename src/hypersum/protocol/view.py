@@ -89,6 +89,8 @@ class View(Struct, frozen=True):
 
     def completed(self, known: "View") -> "View | None":
         """Undo `since(known.number)`, or return None if `known` is not a past of this view."""
+        if self.checksum == known.checksum:  # As after a change of coordinator, on every node at once.
+            return replace(self, members=known.members, groups=known.groups)
         whole = replace(self, members=known.members + self.members, groups=known.groups + self.groups)
         return sealed if (sealed := whole.sealed()).checksum == self.checksum else None
 

@@ -104,7 +104,7 @@ class Commits:
         )
         if not await catalog.commit(old_head=old_head, new_head=records.encode(head), puts=puts, deletes=()):
             raise Deposed("another coordinator took over first")
-        commits.catalog.confirm()
+        commits.catalog.on_taken_over(puts)
         commits._has_taken_over = True
         return commits
 

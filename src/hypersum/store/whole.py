@@ -36,25 +36,38 @@ class WholeCatalog:
         self._catalog, self._require_head = catalog, require_head
         self._keys, self._counts = list[str](), Counter[str]()
         self._unsure: Collection[str] = ()  # Their commit is under way.
+        self._loaded: dict[str, bytes] = {}
+        self._values: dict[str, bytes] | None = None  # Of those keys, until one changes or `forget_values`.
 
     async def load(self, counts: Counts | None) -> None:
         """Learn the keys. Earlier releases counted none, and a read of everything checks every checksum."""
-        if counts is None:
-            self.change(await self._catalog.read(""), ())
-        for found in await asyncio.gather(*(self._read_kind(*pair) for pair in counts or ())):
-            self.change(found, ())
+        found = await self._catalog.read("") if counts is None else {}
+        for some in await asyncio.gather(*(self._read_kind(*pair) for pair in counts or ())):
+            found |= some
+        self.change(found, ())
         self.confirm()
+        self._loaded = found
 
-    async def _read_kind(self, kind: str, count: int) -> list[str]:
+    def on_taken_over(self, puts: Mapping[str, bytes]) -> None:
+        """The swap shows that what was loaded is current, and saves a new term some 25 reads in turn."""
+        self.confirm()
+        self._values, self._loaded = {**self._loaded, **puts}, {}
+
+    def forget_values(self) -> None:
+        self._values = None
+
+    async def _read_kind(self, kind: str, count: int) -> dict[str, bytes]:
         def fault(found: Mapping[str, bytes]) -> str:
             there = sum(_kind(key) == kind for key in found)
             return f"it has {there} of its {count} records under {kind!r}" if there != count else ""
 
-        return [
-            key for key in await self._read(partial(self._catalog.read, kind), fault) if _kind(key) == kind
-        ]
+        found = await self._read(partial(self._catalog.read, kind), fault)
+        return {key: value for key, value in found.items() if _kind(key) == kind}
 
     async def read(self, prefix: str) -> dict[str, bytes]:
+        is_counted = _counted([prefix]) and not (HEAD.startswith(prefix) or RECEIPTS.startswith(prefix))
+        if self._values is not None and is_counted:
+            return {key: self._values[key] for key in self._keys[self._span(prefix)]}
         return await self._read(partial(self._catalog.read, prefix), self._loss(self._span(prefix)))
 
     async def read_counted(self) -> dict[str, bytes]:
@@ -93,8 +106,10 @@ class WholeCatalog:
             f"the catalog is damaged: {cause}. In a cluster, set it aside and run `hypersum cluster restore`"
         )
 
-    def change(self, puts: Iterable[str], deletes: Sequence[str]) -> Counts:
+    def change(self, puts: Collection[str], deletes: Sequence[str]) -> Counts:
         """Note a commit that is about to be tried, and return the counts that it leaves."""
+        if puts or deletes:
+            self.forget_values()
         for span in map(self._span, deletes):
             self._counts.subtract(map(_kind, self._keys[span]))
             del self._keys[span]
