@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
@@ -10,11 +11,12 @@ from hypersum.node.follower import Follower
 from hypersum.node.transport import Peers, first_answer, peer_route
 from hypersum.plan import records
 from hypersum.protocol.api import Call
-from hypersum.protocol.messages import CountPieces, HasBlobs, Relay
+from hypersum.protocol.messages import CountPieces, HasBlobs, Ping, Relay
 from hypersum.store.pacing import paced
 
 T = TypeVar("T")
 RELAY_TRIES = 3
+GREETING_S = 0.25  # For a handshake, which a paused node never ends.
 DECODED_A_TURN = 8
 ENCODED_A_TURN = 50  # A call may list thousands of captures to repair.
 PATIENCE_S = 120.0  # Then a node is taken for absent, so that a crawling disk holds up no other's upkeep.
@@ -35,6 +37,23 @@ async def pass_on(peers: Peers, relay: Relay) -> list[bytes | None]:
 def is_mostly_silent(team: Sequence[str], silent: Sequence[str]) -> bool:
     """Then the fault may be its relay's, which always hears itself."""
     return 2 * len(silent) > len(team) - 1
+
+
+async def answering_first(peers: Peers, endpoints: Mapping[str, str]) -> list[str]:
+    """Return these relays, from the first that answers a ping on, and then those before it.
+
+    A relay answers for its team only after its silent nodes' time is up, so its own silence would show late.
+    """
+
+    async def greet(at: int) -> int:
+        await peers.call(endpoints[relays[at]], Ping(padding=b""))
+        return at
+
+    relays, first = list(endpoints), 0
+    with suppress(HypersumError, TimeoutError):
+        async with asyncio.timeout(len(relays) * GREETING_S):
+            first = await first_answer((partial(greet, at) for at in range(len(relays))), GREETING_S)
+    return relays[first:] + relays[:first]
 
 
 async def ask_each(follower: Follower, calls: Mapping[str, Call[T]]) -> dict[str, T]:

@@ -29,6 +29,7 @@ class _Attempt:
     target: Member
     blocked_s: float  # Since when it has waited for the target.
     slot: str = ""
+    was_doubted: bool = False  # Its target had missed a heartbeat before it began.
     replaced: bool = False
 
 
@@ -105,12 +106,14 @@ class Copier:
             while len(done) < count:
                 stalled_s = monotonic() - self._stall_s(len(data))
                 for attempt in running.values():
-                    attempt.replaced |= attempt.blocked_s < stalled_s
+                    has_gone = self._peers.doubts(attempt.target.address) and not attempt.was_doubted
+                    attempt.replaced |= has_gone or attempt.blocked_s < stalled_s
                     if monotonic() > lags_s:
                         self._lagged_s[attempt.target.id] = monotonic()
                 for slot in list(unused):
                     if len(expected()) < count and fits(slot, expected()):
-                        attempt = _Attempt(unused.pop(slot), monotonic(), slot)
+                        target = unused.pop(slot)
+                        attempt = _Attempt(target, monotonic(), slot, self._peers.doubts(target.address))
                         running[asyncio.ensure_future(self._put(attempt, blob, data, shortcut))] = attempt
                 if not running:
                     break

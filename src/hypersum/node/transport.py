@@ -122,6 +122,10 @@ class Peers:
     def _connector(self) -> aiohttp.BaseConnector:
         return Pool(ssl=self._context, limit=0, keepalive_timeout=300, ttl_dns_cache=KEEP_ADDRESS_S)
 
+    def doubts(self, address: str) -> bool:
+        """Whether that node has missed its last heartbeat."""
+        return address in self.down or address in self.quiet
+
     def _note_failure(self, address: str) -> None:
         self.has_failed = True
         self.failing_since_s.setdefault(address, monotonic())
@@ -164,7 +168,7 @@ class Peers:
         except TimeoutError:
             raise Unavailable(f"{address} doesn't answer") from None
         except aiohttp.ClientError as error:
-            if address not in self.down and address not in self.quiet:
+            if not self.doubts(address):
                 self._note_failure(address)
             raise Unavailable(f"{address} can't be reached: {error}") from error
 

@@ -22,7 +22,7 @@ from hypersum.errors import Unavailable
 from hypersum.node.follower import SURE_S, running_s
 from hypersum.node.joining import FORGET_S
 from hypersum.node.label import remedies
-from hypersum.node.relay import RELAY_TRIES, is_mostly_silent
+from hypersum.node.relay import RELAY_TRIES, answering_first, is_mostly_silent
 from hypersum.node.seat import may_have_been, sharing_text, unmounted_text
 from hypersum.node.team_heartbeats import ECHO_S
 from hypersum.node.tenure import hidden_by, holder_of, may_hide, since_s
@@ -306,6 +306,8 @@ class Heartbeats:
             return echoes.nodes()
 
         relays = sorted(team, key=rank)[:RELAY_TRIES]
+        if not (direct or self.beats):  # Every answer of the term waits for this beat.
+            relays = await answering_first(follower.peers, {node: endpoints[node] for node in relays})
         echoes = await through_any([follower.me.id] if direct else relays, TEAM_PATIENCE_S)
         silent = [node for node in team if node not in echoes]
         missed = silent if echoes else relays
