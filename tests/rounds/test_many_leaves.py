@@ -166,3 +166,33 @@ def test_a_silent_holder_that_is_up_is_asked_until_it_answers(in_backlog, silent
         assert bool(asked) == asks
 
     simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize(
+    ("case", "calls", "finds"), [("silent", 2, 1), ("pushed", 1, 1), ("slow", 1, 0), ("background", 1, 0)]
+)
+def test_a_close_waits_for_a_silent_nodes_leaf_only_until_it_is_made_again(case, calls, finds):
+    async def scenario():
+        band = first_band(100, hours=1)
+        order = next(levels(band, {}))[0].order(band, {})
+        leaf, sent, asked = order.inputs[0].ref, [], []
+        again = replace(leaf, blob="again", holders=("spare",))
+        band = replace(band, in_backlog=case == "background", idle=frozenset(leaf.holders * (case == "slow")))
+
+        async def perform(_, order):
+            sent.append(order.inputs[0].ref)
+            await (asyncio.Future() if case == "silent" and sent[-1] == leaf else asyncio.sleep(0.5))
+            return Result()
+
+        async def find(leaves):
+            asked.append(leaves)
+            return await asyncio.sleep(1, [again if one == leaf else None for one in leaves])
+
+        async with asyncio.timeout(2):
+            assert (
+                await with_stand_ins(band, perform, find, tuple, lambda: leaf.holders)("0", order) == Result()
+            )
+        await asyncio.sleep(5)
+        assert (sent, len(asked)) == ([leaf, again][:calls], finds)
+
+    simulate(scenario(), 0)

@@ -4,6 +4,7 @@ import asyncio
 import os
 from collections import deque
 from collections.abc import Awaitable, Callable, Collection, Sequence
+from contextlib import suppress
 from functools import cache
 from itertools import starmap
 
@@ -24,7 +25,7 @@ from hypersum.plan.tree import levels
 from hypersum.store.blob_names import owner_of
 from hypersum.store.waiting import wait_at_most
 from hypersum.work.pages import read_tiles, save_pages
-from hypersum.work.site import Site, all_of
+from hypersum.work.site import Site, all_of, shielded
 from hypersum.work.stopwatch import Stopwatch
 
 TICK_S = 0.1  # How often to look for slow attempts when nothing ends.
@@ -59,12 +60,39 @@ def with_stand_ins(
         finally:
             finding.cancel()
 
+    async def learn(leaves: tuple[Ref, ...]) -> None:
+        with suppress(Unavailable):
+            made = zip(leaves, await find(leaves), strict=True)
+            known.update((leaf, again) for leaf, again in made if again and leaf not in known)
+
+    learning = cache(lambda leaves: asyncio.ensure_future(learn(leaves)))  # All attempts ask for the same.
+
+    async def unless_replaced(worker: str, order: Order) -> Result | None:
+        """Return None if an absent leaf is made again first. The worker may well have its slice already."""
+        gone = () if is_patient else {*down(), *set(absent()).difference(band.idle)}  # Slow nodes are idle.
+        doubted = {one.ref for one in order.inputs if gone and one.ref.holders and one.ref.holders[0] in gone}
+        if not (doubted and (doubted := doubted & all_leaves().keys())):
+            return await dispatch(worker, order)
+        finding = learning(tuple(leaf for leaf in all_leaves() if leaf.holders[0] in gone))
+        running = asyncio.ensure_future(dispatch(worker, order))
+        try:
+            await asyncio.wait([running, finding], return_when=asyncio.FIRST_COMPLETED)
+        except asyncio.CancelledError:
+            running.cancel()
+            raise
+        if running.done() or doubted.isdisjoint(known):
+            return await running
+        shielded(running).cancel()  # It goes on unheeded, since its call may carry other orders.
+        return None
+
     async def attempt(worker: str, order: Order) -> Result:
         tried, until_s = set[Ref](), clock() + patience_s
         while True:
             used = {one.ref: known.get(one.ref, one.ref) for one in order.inputs} if known else {}
             inputs = tuple(replace(one, ref=used[one.ref]) for one in order.inputs) if used else order.inputs
-            if not (lost := (result := await dispatch(worker, replace(order, inputs=inputs))).lost):
+            if (result := await unless_replaced(worker, replace(order, inputs=inputs))) is None:
+                continue
+            if not (lost := result.lost):
                 return result
             every = all_leaves()
             leaves = {used.get(one.ref, one.ref): one.ref for one in order.inputs if one.ref in every}

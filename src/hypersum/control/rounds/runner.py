@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from hypersum.control.audit.copy_check import are_in_place, require_roots, require_whole
 from hypersum.control.rounds.backlog import Backlog
 from hypersum.control.rounds.compactor import Compactor
+from hypersum.control.rounds.head_start import HeadStart
 from hypersum.control.rounds.leaf_trust import LeafTrust
 from hypersum.control.rounds.priority import Need, step_of
 from hypersum.control.rounds.rebuild_steps import Drafts, Steps
@@ -132,6 +133,7 @@ class Runner:
         self._term, self._state, self._index, self._pieces = term, term.state, index, pieces
         self._failures, self.backlog = failures, Backlog(term)
         self.compactor, self.drafts = Compactor(term, index), Drafts(term.storage, index)
+        self.head_start = HeadStart(term, pieces)
         self.is_lost: Callable[[str, Receipt], bool] = lambda *_: False  # Of a day, by the audits.
         self.is_matrix_lost: Callable[[str], bool] = lambda _: False  # By audits since a node came or went.
         self._turn, self._steps = asyncio.Lock(), Steps(index)
@@ -416,7 +418,9 @@ class Runner:
             failure.missing -= {r.segment.key for r in new.receipts} if failure.missing else set()
             round_.note("counted")
             running.leaves = len(new.leaves)
-            stand_ins = StandIns(self._pieces, sums, new.sources, round_, batches=new.batches)
+            stand_ins = StandIns(
+                self._pieces, sums, new.sources, round_, batches=new.batches, begun=self.head_start.take
+            )
             if len(fewer := await sums.fewer(new.leaves, round_.id)) < len(new.leaves):
                 new = Gathered(new.receipts, fewer, new.left_out)
                 round_.note("summed")

@@ -5,12 +5,13 @@ A *stand-in* has the same cells as its leaf, so each band may use whichever of t
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import cached_property
 
 from msgspec.structs import replace
 
 from hypersum.capture.census import Kind
+from hypersum.control.rounds.head_start import Begun
 from hypersum.node.own_sums import OwnSums
 from hypersum.plan.batches import WholeBatch
 from hypersum.plan.receipt import Recount
@@ -18,7 +19,7 @@ from hypersum.plan.stored import Piece, Ref
 from hypersum.work.gathering import checked
 from hypersum.work.pieces import Pieces, Uncounted
 from hypersum.work.round import Round
-from hypersum.work.site import shielded
+from hypersum.work.site import all_of, shielded
 
 log = logging.getLogger(__name__)
 Made = dict[Ref, Ref]
@@ -41,9 +42,10 @@ class StandIns:
         round_: Round,
         kind: Kind = Kind.PACKETS,
         batches: Sequence[WholeBatch] = (),
+        begun: Callable[[Recount], Begun | None] = lambda _: None,
     ) -> None:
         self._pieces, self._sums, self._sources, self._round = pieces, sums, sources, round_
-        self._kind, self._batches = kind, batches
+        self._kind, self._batches, self._begun = kind, batches, begun
         self._making: dict[Ref, asyncio.Future[Made]] = {}
         self._originals: Made = {}  # Of the stand-ins, which may be lost in their turn.
 
@@ -85,11 +87,25 @@ class StandIns:
     async def _count_again(self, leaves: Sequence[Ref]) -> Made:
         numbers = sorted({self._source_of[leaf] for leaf in leaves if leaf in self._source_of})
         sources, made, kind = [self._sources[at] for at in numbers], Made(), self._kind
-        for (_, before), again in zip(sources, await self._count([job for job, _ in sources]), strict=True):
+        for (_, before), again in zip(sources, await self._join([job for job, _ in sources]), strict=True):
             if again and _outline(again, kind) == _outline(before, kind):
                 pairs = zip(before.leaves_of(kind), again.leaves_of(kind), strict=True)
                 made |= {old.ref: new.ref for old, new in pairs}
         return made
+
+    async def _join(self, jobs: Sequence[Recount]) -> list[Piece | None]:
+        """Count those that have had no head start, beside those that have."""
+
+        async def finish(job: Recount, counting: Begun) -> Piece | None:
+            piece = await counting
+            return checked(job, piece.within(self._round.day)) if piece else (await self._count([job]))[0]
+
+        begun = {at: counting for at, job in enumerate(jobs) if (counting := self._begun(job))}
+        rest = [at for at in range(len(jobs)) if at not in begun]
+        ahead = all_of(finish(jobs[at], counting) for at, counting in begun.items())
+        first, second = await all_of([ahead, self._count([jobs[at] for at in rest])])
+        found = dict(zip([*begun, *rest], [*first, *second], strict=True))
+        return [found[at] for at in range(len(jobs))]
 
     async def _count(self, jobs: Sequence[Recount]) -> list[Piece | None]:
         found: list[Piece | None] = [None] * len(jobs)
