@@ -28,6 +28,7 @@ def noting(owner, name, steps, wait_s=0):
 @pytest.mark.parametrize("signs_off", [True, False])
 def test_the_round_begins_with_the_last_receipt_and_publishes_only_after_the_sign_off(tmp_path, signs_off):
     async def scenario(site):
+        asyncio.get_running_loop().thread_delay_s = lambda: 0.003  # A stalled thread would outlast the waits.
         await site.found("aaa")
         for tap in "tap", "other":
             await site.ask(api.SetTap(tap, True))

@@ -41,7 +41,12 @@ async def _read_ahead(captures, stored, offset, size, lazily=False):
 def on_network(network, stored, piece_bytes):
     """Have nodes use a simulated network and catalog, and cut even small files into pieces."""
     idle = SimpleNamespace(
-        waiting=False, count=0, is_slow=None, on_worker=lambda: None, run=lambda: asyncio.sleep(10**9)
+        waiting=False,
+        count=0,
+        is_slow=None,
+        take_lead_from=lambda _: asyncio.sleep(0),
+        on_worker=lambda: None,
+        run=lambda: asyncio.sleep(10**9),
     )
 
     async def is_gone(config, _identity, asker, node):

@@ -23,6 +23,7 @@ from hypersum.control.calls.readers import Readers, Steps, each
 from hypersum.control.calls.retracting import Retracting
 from hypersum.control.calls.signers import Signers
 from hypersum.control.nodes.heartbeat import Heartbeats
+from hypersum.control.nodes.pulse import FeelPulse
 from hypersum.control.restore.backing_up import Backups
 from hypersum.control.restore.calls import Restoring
 from hypersum.control.restore.first_token import settle_first_token
@@ -85,7 +86,7 @@ BATCHED: dict[str, type[api.Call[Any]]] = {
 CALLS: tuple[type[api.Call[Any]], ...] = (
     *(Join, FoundCatalog, api.GetStatus, api.GetStamp, api.Restore),
     *ADVISORY,
-    *(AskAll, Foresee),
+    *(AskAll, FeelPulse, Foresee),
     *(Admit, api.SignOff, api.WithdrawSignOff, api.ListDays, api.GetDay, api.FindManifest, api.ListReceipts),
     *(api.ListTaps, api.Publish, api.Rebuild, api.SetTap, api.CreateToken, api.ListTokens, api.RevokeToken),
     *(api.Backup, api.Drain, api.Delete, api.Salvage, api.Discard, api.RevokeMachine, api.RequireMatrix),
@@ -255,6 +256,7 @@ class Coordinator:
                 group.create_task(self._migration.run())
             group.create_task(self.rounds.run())
             group.create_task(self.rounds.compactor.run())
+            group.create_task(self.rounds.runner.head_start.run())
             group.create_task(self.tabler.run())
             group.create_task(self.janitor.run())
             await self._restoring.end_term()
@@ -376,6 +378,8 @@ class Coordinator:
         for segment in segments:
             self.term.leases.end(segment.upload)
             self.janitor.room.requests.end(segment.key)
+            if len(days) == 1:
+                self.rounds.runner.head_start.on_receipt(segment, days[0])
         self._decisions.on_receipts(days)
         if segment.parent:
             self.slots.lasting.on_append(segment.tap)

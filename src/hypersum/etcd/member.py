@@ -122,6 +122,11 @@ class EtcdMember:
         slow, members = self.slow_nodes(), self._config.etcd_members
         return any(m.id in slow and etcd_process.client_address(m) == address for m in members)
 
+    async def take_lead_from(self, node: str) -> None:
+        for member in self._config.etcd_members if self._named and not self.waiting else ():
+            if member.id == node:
+                await upkeep.take_lead(self._members, etcd_process.client_address(member))
+
     def advert(self, body: bytes = b"") -> bytes:
         reminder = parse(body or b"{}", Reminder)
         if reminder.memory:

@@ -91,6 +91,15 @@ async def hand_over(members: Members, status: Status, is_slow: Callable[[str], b
             await members.post(members.own_address, "maintenance/transfer-leadership", request, Json, WRITE_S)
 
 
+async def take_lead(members: Members, address: str) -> None:
+    """Have this member lead, if the one at that address does. The request has to cross its link only once."""
+    if status := await members.status(members.own_address):
+        request = {"targetID": status.header.member_id}
+        with contextlib.suppress(Unavailable):  # As when it doesn't lead.
+            await members.post(address, "maintenance/transfer-leadership", request, Json, WRITE_S)
+            log.warning("the member at %s is slow, so this one leads etcd", address)
+
+
 async def branch_name(members: Members, number: int) -> str:
     """Return the name of that partial start. The first member to ask gives it one, outside the catalog."""
     key = {"key": b"branch/%d" % number}

@@ -1,0 +1,209 @@
+"""A change of coordinator waits once for each thing that is silent, and no longer. All times are virtual."""
+
+import asyncio
+from functools import partial
+from unittest.mock import patch
+
+import pytest
+
+from hypersum.capture.census import ONLY_PACKETS
+from hypersum.control.election import GONE_STALE_S
+from hypersum.control.nodes.heartbeat import SLOW_HEARTBEAT_S
+from hypersum.etcd.absence import KNOCK_S
+from hypersum.node.ingest import Ingest
+from hypersum.node.recounting import NodePieces
+from hypersum.node.relay import GREETING_S
+from hypersum.node.sending import STALL_S
+from hypersum.node.team_heartbeats import ECHO_S
+from hypersum.plan import bands
+from hypersum.protocol import api
+from hypersum.protocol.config import Settings
+from hypersum.store.catalog import HEAD
+from hypersum.store.commits import Commits
+from tests.simulation.captures import file_of
+from tests.simulation.judge import now_s
+from tests.simulation.loop import DAY, simulate
+from tests.simulation.network import MemoryCatalog
+from tests.simulation.whole_nodes import Cluster
+from tests.support.simulation.links import coordinators, links, started, until
+
+
+@pytest.fixture
+def large_heartbeats():
+    with (
+        patch("hypersum.control.nodes.heartbeat.ECHOES_A_SECOND", 1),
+        patch.object(bands.teams_of, "__defaults__", (6,)),
+    ):
+        yield
+
+
+async def replace_coordinator(cluster, gone, *, silent=True):
+    """Return the next one as soon as it has loaded."""
+    for member in gone:
+        cluster.host(member).kill(silent=silent)
+    await until(lambda: coordinators(cluster).keys() - gone, 20)
+    [successor] = coordinators(cluster).keys() - gone
+    return coordinators(cluster)[successor]
+
+
+@pytest.mark.parametrize("silent", [False, True])
+def test_a_standby_does_not_wait_for_a_heartbeat_to_be_late(large_heartbeats, silent):
+    async def scenario():
+        cluster = await started(6)
+        [first] = coordinators(cluster)
+        follower = next(cluster.host(m).node.follower for m in cluster.members if m != first)
+        beat = follower.heartbeat
+        await until(lambda: follower.heartbeat is not beat, 5)
+        began_s = now_s()
+        await replace_coordinator(cluster, {first}, silent=silent)
+        assert GONE_STALE_S / 2 < now_s() - began_s < SLOW_HEARTBEAT_S + GONE_STALE_S
+
+    simulate(scenario(), 0)
+
+
+def test_a_coordinator_that_one_standby_cannot_reach_keeps_its_term(large_heartbeats):
+    async def scenario():
+        cluster = await started(6)
+        [first] = before = coordinators(cluster)
+        standby = next(member for member in cluster.members if member != first)
+        cluster.network.cut |= links([standby], [first]) | links([first], [standby])
+        await asyncio.sleep(60)
+        assert coordinators(cluster) == before
+
+    simulate(scenario(), 0)
+
+
+def test_a_new_term_reads_the_catalog_once_and_no_node_works_out_its_layout_again():
+    async def read(catalog, prefix, read=MemoryCatalog.read):
+        prefixes.extend([prefix] * (catalog in winners and prefix != HEAD))
+        return await read(catalog, prefix)
+
+    async def take_over(catalog, *rest, take_over=Commits.take_over):
+        commits = await take_over(catalog, *rest)
+        winners.append(catalog)
+        return commits
+
+    async def scenario():
+        cluster = await started(6)
+        follower = cluster.host(cluster.members[-1]).node.follower
+        layout, term_id = follower.layout, follower.term_id
+        with patch.object(MemoryCatalog, "read", read), patch.object(Commits, "take_over", take_over):
+            coordinator = await replace_coordinator(cluster, set(coordinators(cluster)))
+        assert winners and not prefixes and len(coordinator.state.members) == 6
+        await until(lambda: follower.term_id != term_id, 5)
+        assert follower.layout is layout
+
+    prefixes, winners = [], []
+    simulate(scenario(), 0)
+
+
+def test_the_first_heartbeat_does_not_wait_for_the_relays_of_a_silent_zone(large_heartbeats):
+    async def scenario():
+        cluster = await started(18)
+        [first] = coordinators(cluster)
+        layout = coordinators(cluster)[first].state.layout
+        zone = {member for member in cluster.members if member.zone == first.zone}
+        relays = {cluster.host(member).node.follower.heartbeat.via for member in cluster.members}
+        assert layout.has_relays and relays & {member.address for member in zone}
+        coordinator = await replace_coordinator(cluster, zone)
+        began_s = now_s()
+        await until(lambda: coordinator.heartbeats.beats, 20)
+        assert now_s() - began_s < ECHO_S + 2 * GREETING_S
+        assert coordinator.state.quiet | coordinator.state.down == {member.id for member in zone}
+        assert not await cluster.ask(api.ListDays())
+
+    simulate(scenario(), 0)
+
+
+def test_a_copy_goes_to_a_spare_as_soon_as_its_node_has_missed_a_heartbeat():
+    async def scenario():
+        cluster = await started(6)
+        node, silent, spare = cluster.host(cluster.members[3]).node, *cluster.members[4:]
+        cluster.dropped |= links([node.me], [silent])
+        slots = {"silent": silent, "spare": spare}
+        copying = node.storage.copier.spread("2027-01-04/1-a.tile", b"tile", slots, count=1, zone_limit=1)
+        copying, began_s = cluster.host(node.me).process.spawn(copying), now_s()
+        await asyncio.sleep(0.1)
+        node.peers.quiet = frozenset([silent.address])
+        assert await copying == ["spare"] and now_s() - began_s < STALL_S / 2
+
+    simulate(scenario(), 0)
+
+
+def delay_calls_to(cluster, member, callers):
+    """As a link does that is full. Its commits go on, since its own etcd member leads."""
+
+    def request(sender, address, *rest, request=cluster.network.request):
+        inbox, hang_up = request(sender, address, *rest)
+        if address == member.address and sender in {caller.address for caller in callers}:
+            inbox.get = partial(get_late, inbox)
+        return inbox, hang_up
+
+    async def get_late(inbox):
+        del inbox.get  # Only a reply's first part waits.
+        await asyncio.sleep(0.6)
+        return await inbox.get()
+
+    cluster.network.request = request
+
+
+@pytest.mark.parametrize("fault", ["its link", "its loop", "the standbys' way to it"])
+def test_a_coordinator_that_commits_goes_only_if_its_machine_is_late_for_all(fault):
+    async def knock(_):
+        return await asyncio.sleep(KNOCK_S, fault != "its loop")
+
+    async def scenario():
+        cluster = await started(9)
+        [first] = before = coordinators(cluster)
+        standbys = [member for member in cluster.members[:3] if member != first]
+        for standby in standbys:
+            pulse = cluster.host(standby).node.election.pulse
+            pulse._knock, pulse.take_lead_from = knock, lambda node: asyncio.sleep(0, relieved.add(node))
+        delay_calls_to(cluster, first, standbys if fault == "the standbys' way to it" else cluster.members)
+        await asyncio.sleep(3 if fault == "its link" else 60)
+        assert (coordinators(cluster).keys() <= {*standbys}) == (fault == "its link")
+        assert (len(coordinators(cluster)), relieved) == (
+            1,
+            {first.id} - {m.id for m in coordinators(cluster)},
+        )
+        assert fault == "its link" or coordinators(cluster) == before
+
+    relieved = set()
+    simulate(scenario(), 0)
+
+
+def test_a_silent_nodes_leaves_are_made_again_before_their_round_begins_and_only_once():
+    async def count(pieces, jobs, prefix, count=NodePieces.count):
+        counted.extend(job.index for job in jobs if job.kinds == ONLY_PACKETS)
+        return await count(pieces, jobs, prefix)
+
+    async def offer_late(ingest, offer, *rest, offer_now=Ingest._offer):
+        holder = offer.segment.pieces[1].leaves[0].ref.holders[0]
+        pieces = enumerate(offer.segment.pieces)
+        lost.extend(at for at, piece in pieces if piece.leaves and piece.leaves[0].ref.holders == (holder,))
+        cluster.host(cluster.members[int(holder)]).kill(silent=True)
+        await until(lambda: holder in coordinator.state.quiet, 5)
+        return await offer_now(ingest, offer, *rest)
+
+    async def read():
+        return chunks.pop() if chunks else b""
+
+    async def scenario():
+        nonlocal cluster, coordinator
+        cluster = Cluster([file], "abc" * 12, Settings(), piece_bytes=len(file.data) // 4)
+        await cluster.start_all()
+        [(first, coordinator)] = coordinators(cluster).items()
+        sender = cluster.host(first)
+        cluster.judge.sent[file.name].add(file.data)
+        with patch.object(Ingest, "_offer", offer_late), patch.object(NodePieces, "count", count):
+            upload = sender.node.ingest.upload
+            await cluster.on(sender, upload(file.tap, file.name, read, len(file.data)))
+            await asyncio.sleep(0.1)
+            assert lost and counted == lost and not coordinator.rounds.is_running(DAY)
+            await cluster.publish(api.Publish, DAY)
+        assert counted == lost and (await cluster.ask(api.GetDay(DAY))).packets == 100
+
+    cluster = coordinator = None
+    file = file_of(0, start_s=0, packets=100)
+    counted, lost, chunks = [], [], [file.data]
+    simulate(scenario(), 0)
