@@ -33,7 +33,6 @@ from hypersum.deploy import local
 from hypersum.deploy.local_processes import stop
 from hypersum.protocol import cutting
 
-FILE_CELLS = 900_000
 PIECES = 16
 SIZE_AT = {"copy": 5, "commit": 4}  # Where a span has its bytes, if not last.
 Span = list[Any]
@@ -45,8 +44,8 @@ def send(client: Path, cells: int, hour: int, tap: int) -> int:
     return source_of(client).upload(f"tap{tap % 40}", f"{hour}-{tap}", data).packets
 
 
-def send_last_files(pool: ProcessPoolExecutor, cluster: local.LocalCluster, taps: range) -> int:
-    return sum(pool.map(partial(send, cluster.client_file, FILE_CELLS * len(day.FILES), 23), taps))
+def send_last_files(pool: ProcessPoolExecutor, cluster: local.LocalCluster, taps: range, cells: float) -> int:
+    return sum(pool.map(partial(send, cluster.client_file, int(cells) * len(day.FILES), 23), taps))
 
 
 def start(folder: Path, nodes: int, changes: list[str]) -> local.LocalCluster:
@@ -57,7 +56,7 @@ def start(folder: Path, nodes: int, changes: list[str]) -> local.LocalCluster:
 
     (traces := folder / "traces").mkdir(parents=True, exist_ok=True)
     os.environ |= {"HYPERSUM_TRACE": f"{traces}/{{pid}}", "HYPERSUM_SET": " ".join(changes)}
-    os.environ["PYTHONPATH"] = str(Path.cwd())
+    os.environ["PYTHONPATH"] = f"{Path.cwd()}:{Path.cwd() / 'src'}"
     with patch.object(local, "_describe", traced):
         return local.up(folder / "cluster", nodes)
 
@@ -116,7 +115,10 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("--nodes", type=int, default=67)
     parser.add_argument("--cells-each", type=float, default=1e6)
+    parser.add_argument("--file-cells", type=float, default=9e5)
     parser.add_argument("--closes", type=int, default=3)
+    parser.add_argument("--small-closes", type=int, default=0, help="after those, of 1,000 cells a file")
+    parser.add_argument("--rest", type=float, default=0, help="seconds before the first")
     parser.add_argument("--readers", type=int, help="who scan the whole day. Even 0 pins each node to a core")
     parser.add_argument("--rebuild", action="store_true", help="also trace a rebuild")
     parser.add_argument("--set", action="append", default=[])
@@ -131,12 +133,15 @@ def main() -> None:
                 list(
                     pool.map(send, *zip(*((cluster.client_file, cells, *f) for f in day.FILES), strict=True))
                 )
-                send_last_files(pool, cluster, range(day.TAPS, day.TAPS + 3 * files // 2))
+                send_last_files(pool, cluster, range(day.TAPS, day.TAPS + 3 * files // 2), options.file_cells)
                 client.publish(day.DAY)
             readers += [] if options.readers is None else start_readers(cluster, options.readers)
-            for _ in range(options.closes):
+            time.sleep(options.rest)
+            for cells in [options.file_cells] * options.closes + [1000] * options.small_closes:
                 before, began_s = client.publish(day.DAY), time.time()
-                packets = send_last_files(pool, cluster, range(before.receipts, before.receipts + files))
+                packets = send_last_files(
+                    pool, cluster, range(before.receipts, before.receipts + files), cells
+                )
                 used_s, start_s = cpu_s(cluster), time.time()
                 client.publish(day.DAY)
                 published_s = time.time() - start_s
@@ -149,6 +154,11 @@ def main() -> None:
                 cpu = f"median {1000 * median(used):.0f}, worst {1000 * max(used):.0f}"
                 print(f"sent in {times}; CPU ms for each node: {cpu}", client.manifest(day.DAY).timeline)
                 spans = spans_of(options.folder, start_s, end_s)
+                remote = (
+                    span for span in spans if span[0] == "call" and span[4].startswith("Read for leaves")
+                )
+                print("  new connections:", dict(Counter(s[4] for s in spans if s[0] == "connect")), end=", ")
+                print("reads from the holders of leaves:", sum(1 for _ in remote))
             report(spans, start_s, options.nodes)
             if options.rebuild:
                 start_s = time.time()

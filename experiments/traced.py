@@ -5,6 +5,7 @@
 Start it in place of `hypersum` in the steps of bench/README.md. FILE gets a JSON list a line: the kind of
 span, its start and end, the task that it belongs to, and details. It is for one-core nodes.
 `{pid}` in FILE stands for the process. HYPERSUM_SET changes constants, as in `control.rounds.GATHER_S=1e9`.
+HYPERSUM_DELAYS="CALL_S CONNECTION_S" makes each request, and each new connection, wait so much longer.
 """
 
 import asyncio
@@ -103,6 +104,16 @@ async def compute(self, function, compute=storage.Storage.compute):
     return await compute(self, functools.partial(contextvars.copy_context().run, timed))
 
 
+def delay(owner, name, wait_s):
+    function = getattr(owner, name)
+
+    async def delayed(*args, **options):
+        await asyncio.sleep(wait_s)
+        return await function(*args, **options)
+
+    setattr(owner, name, delayed)
+
+
 def sample(path):
     """Write the spans out, with the machine's and this process's CPU counters."""
     with path.open("a") as file:
@@ -115,6 +126,11 @@ def sample(path):
 
 
 if __name__ == "__main__":
+    if delays := os.environ.get("HYPERSUM_DELAYS"):
+        call_s, connection_s = map(float, delays.split())
+        delay(aiohttp.ClientResponse, "start", call_s / 2)
+        delay(aiohttp.ClientRequest, "send", call_s / 2)
+        delay(aiohttp.TCPConnector, "_create_connection", connection_s)
     trace(node, "perform_together", describe_task, "perform")
     trace(
         adding,
@@ -127,7 +143,10 @@ if __name__ == "__main__":
         sending.Copier, "_put", lambda _, attempt, blob, data, *rest: (attempt.target.id, len(data)), "copy"
     )
     trace(
-        aiohttp.TCPConnector, "_create_connection", lambda _, request, *rest: (request.url.port,), "connect"
+        aiohttp.TCPConnector,
+        "_create_connection",
+        lambda _, request, *rest: (request.url.path.split("/")[2],),
+        "connect",
     )
     trace(drafts.Draft, "commit", lambda draft, name, synced=True: (draft.size, synced))
     storage.Storage.compute = compute

@@ -5,7 +5,13 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from hypersum.matrix.keys import FIRST, LAST
 from hypersum.plan import schedule
+from hypersum.plan.bands import Worker
+from hypersum.plan.cuts import Stretch
+from hypersum.plan.manifest import TileEntry
+from hypersum.plan.stored import Ref
+from hypersum.plan.tree import Task
 from tests.rounds.memory import Day, Site
 
 
@@ -55,3 +61,25 @@ def test_a_stragglers_additions_go_to_others_soon_unless_nobody_waits():
         return {tile.refs[-1].holders != ("b",) for tile in day.tiles if tile.owner == "b"}
 
     assert (overtakes(merge=False), overtakes(merge=True)) == ({True}, {False})
+
+
+def test_the_other_holders_share_an_absent_owners_tiles():
+    tile = TileEntry(FIRST, LAST, Ref("day/tile", ("a", "b", "c"), 0, 1), 1, owner="a")
+    stretch, plan = Stretch(FIRST, LAST, 1), schedule.Schedule([Worker(name, 1) for name in "bcd"])
+    plan.add([Task(n, 1, 0, stretch, (), (), ("b", "c"), (tile,), (1,), pinned=True) for n in range(6)])
+    assert sorted(attempt.worker for attempt in plan.start(0, ())) == list("bbbccc")
+
+
+def test_tiles_are_still_added_to_by_their_owners_after_a_partial_was_lost():
+    async def losing(dispatch, worker, order):
+        if order.final and not lost:
+            lost.append(order.inputs[0].ref.blob)
+            del day.blobs[lost[0]]
+        return await dispatch(worker, order)
+
+    (day := Day()).add(40_000, merge=False)
+    lost, leaves = [], [day.leaf(300, holder=holder) for holder in "abcdef" * 2]
+    assert not day.run(day.plan(leaves), lambda _, one: partial(losing, one))
+    day.check()
+    # The worker that lost it rests for a second, in which others may take its tiles.
+    assert len({tile.owner for tile in day.tiles if tile.refs[-1].holders != (tile.owner,)}) <= len(lost) == 1

@@ -130,7 +130,7 @@ def test_a_node_greets_whom_it_will_call_and_in_a_close_only_for_the_round(clust
 
     def greeted():
         for member in (due := greeter.due()):
-            asyncio.run(greeter.greet(member))
+            asyncio.run(greeter.greet(member, due[member]))
         return "".join(member.id for member in due)
 
     node._follower.stands_back = True

@@ -6,7 +6,10 @@ journal/warm-rounds.md has the figures.
 
 import asyncio
 import random
+from collections import Counter
 from contextlib import suppress
+from functools import reduce
+from operator import or_
 from time import monotonic
 
 from hypersum.errors import HypersumError
@@ -15,6 +18,7 @@ from hypersum.node.storage import Storage
 from hypersum.plan.bands import GATHERERS
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import HasBlobs
+from hypersum.work.site import all_of
 
 TURN_S = 2.0
 EACH_TURN = 6  # When the bands change, all nodes have new peers at once.
@@ -29,19 +33,21 @@ class Greeter:
         self._storage, self._follower, self._pushing = storage, storage.follower, pushing
         self._due_s: dict[str, float] = {}  # By endpoint.
 
-    def _of_round(self, day: str) -> list[Member]:
-        """Return whom this node calls in a round: as coordinator, lead, reader of partials and writer."""
+    def _of_round(self, day: str) -> Counter[Member]:
+        """Count the calls that this node may have under way to each other in a round."""
         me, teams = self._follower.me, [team for *_, team in self._pushing.shares(day)]
-        peers = [team[0] for team in teams] if me.control else []
+        # Copies are shown beside the round, by the same nodes.
+        calls = Counter([team[0] for team in teams if me.control] * 2)
         for team in teams:
             if any(member.id == me.id for member in team):
-                peers += team if team[0].id == me.id else team[-GATHERERS:]
-        return [*peers, *self._storage.usual_holders(day)]
+                calls.update(gatherers := team[-GATHERERS:])
+                calls.update([*team, *team, *gatherers] if team[0].id == me.id else ())
+        return calls | Counter(self._storage.usual_holders(day))
 
-    def due(self) -> list[Member]:
-        """Return whom to greet now. In a close, that is all whom its round needs and no others."""
+    def due(self) -> dict[Member, int]:
+        """Return whom to greet now, and on how many connections. In a close, all that its round lacks."""
         pushing, is_closing = self._pushing, self._follower.stands_back
-        peers = [member for day in pushing.days for member in self._of_round(day)]
+        peers = reduce(or_, map(self._of_round, pushing.days), Counter[Member]())
         pushed = [member for day in pushing.days for *_, member in pushing.targets(day)]
         kept = {member.endpoint for member in (*peers, *pushed) if member.id not in self._follower.down}
         self._due_s = {endpoint: at_s for endpoint, at_s in self._due_s.items() if endpoint in kept}
@@ -49,18 +55,22 @@ class Greeter:
             member
             for member in dict.fromkeys(peers if is_closing else (*peers, *pushed))
             if member.id != self._follower.me.id and pushing.answers(member.id)
-            if self._due_s.get(member.endpoint, 0) <= monotonic()
+            if member.endpoint not in self._due_s
+            or (not is_closing and self._due_s[member.endpoint] <= monotonic())
         ]
-        return due if is_closing else due[:EACH_TURN]
+        return {member: peers[member] or 1 for member in (due if is_closing else due[:EACH_TURN])}
 
-    async def greet(self, member: Member) -> None:
+    async def greet(self, member: Member, connections: int) -> None:
         self._due_s[member.endpoint] = monotonic() + random.uniform(*AGAIN_S)
         with suppress(HypersumError, TimeoutError):
             async with asyncio.timeout(ANSWER_S):
-                await self._follower.peers.call(member.endpoint, HasBlobs(()))
+                await all_of(
+                    self._follower.peers.call(member.endpoint, HasBlobs(())) for _ in range(connections)
+                )
 
     async def run(self) -> None:
         while True:
             await asyncio.sleep(TURN_S)
-            for member in self.due():
-                await self.greet(member)
+            for member, connections in self.due().items():
+                if not self._storage.precedence.is_held:  # Or else that round has begun.
+                    await self.greet(member, connections)

@@ -2,6 +2,7 @@
 
 It is best effort, and changes no answer. A slice is used only by a task whose plan names that very leaf,
 and one that is missing is fetched. journal/pushing-slices.md says what it gains.
+A gatherer holds its sum of them in the same way: see `work/ahead.py`.
 """
 
 import asyncio
@@ -10,14 +11,15 @@ from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from time import monotonic
 
-from hypersum.errors import Corrupt, HypersumError
+from hypersum.errors import Corrupt, HypersumError, NotFound
+from hypersum.matrix.keys import FIRST, LAST
 from hypersum.matrix.tile import slice_tile
 from hypersum.node.slices import Slices
 from hypersum.node.storage import Storage
 from hypersum.periods import day_of
 from hypersum.plan.bands import GATHERERS, Shape, origin_of, seat_of, shares_of
 from hypersum.plan.stored import CAPTURES, LeafEntry, Ref
-from hypersum.plan.task import Order
+from hypersum.plan.task import HELD, Order, Result, ranges_of
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import PushSlice, Read, ReadPushed
 from hypersum.store.blob_names import folder_of
@@ -26,9 +28,10 @@ from hypersum.work.site import Site, all_of, shielded
 MIN_LEAF_BYTES = 2**17  # Unless it is one of a larger file's. Smaller ones come a few to a round.
 MAX_PUSHING = 4  # Leaves. A node with more under way is too busy to gain by it.
 PUSH_S = 3.0
-HELD_BYTES = 2**25  # Eight times a close's share for each of 120 nodes.
+HELD_BYTES = 3 * 2**24  # A gatherer's share of a scanner that has half of a close's packets is about half.
 HELD_S = 60.0
 LATE_S = 0.05  # A push that is on its way may take so much longer. Then the holder is asked too.
+WAIT_S = 1.5  # For what a node is expected to hold soon.
 GATHERER_S = 0.25  # For another node to hand over what it was sent.
 
 Share = tuple[bytes, bytes, Sequence[Member]]
@@ -116,21 +119,41 @@ class Pushing:
             return None
 
         with suppress(TimeoutError):
-            async with asyncio.timeout(PUSH_S):
+            async with asyncio.timeout(WAIT_S):
                 while call.waits and any(ref not in self._held for ref, *_ in call.slices):
                     await self._came.wait()
         return [read(*one) for one in call.slices]
 
-    async def _ask(self, node: str, slices: Sequence[Slice], *, waits: bool = False) -> dict[Slice, bytes]:
+    async def _ask(
+        self, node: str, slices: Sequence[Slice], *, waits: bool = False, patience_s: float = GATHERER_S
+    ) -> dict[Slice, bytes]:
         """It calls even itself, since only one of a node's processes holds them."""
         me, call = self._follower.me, ReadPushed(tuple(slices), waits)
         is_own, member = node == me.id, self._follower.layout.members.get(node)
         with suppress(HypersumError, TimeoutError):
             if member and (is_own or self.answers(node)):
-                async with asyncio.timeout(None if is_own else GATHERER_S):
+                async with asyncio.timeout(None if is_own else patience_s):
                     found = await self._follower.peers.call(me.address if is_own else member.endpoint, call)
                 return {one: data for one, data in zip(slices, found, strict=True) if data}
         return {}
+
+    async def hold(self, orders: Sequence[Order], results: Sequence[Result]) -> list[Result]:
+        """Keep the partials that are to be held, and return the results without them."""
+
+        async def hold(order: Order, result: Result) -> Result:
+            if not order.held or result.lost:
+                return result
+            call = PushSlice(order.held, FIRST, LAST, result.data)
+            await self._follower.peers.call(self._follower.me.address, call)
+            return Result()
+
+        return [await hold(*pair) for pair in zip(orders, results, strict=True)]
+
+    async def _ask_holder(self, node: str, slices: Sequence[Slice]) -> dict[Slice, bytes]:
+        if not (member := self._follower.layout.members.get(node)):
+            raise NotFound(f"node {self._follower.me.id} hasn't heard of node {node}")
+        found = await self._follower.peers.call(member.endpoint, ReadPushed(tuple(slices), waits=True))
+        return {one: data for one, data in zip(slices, found, strict=True) if data}
 
     async def fetch(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
         return await self._slices.read(ref, lo, hi)
@@ -153,22 +176,25 @@ class Pushing:
     @contextmanager
     def site_for(self, orders: Sequence[Order]) -> Iterator[Site]:
         """Yield the `Site` of these tasks. It takes their slices in one call from where they were pushed."""
-        wanted = defaultdict[str, list[Slice]](list)
-        for order in orders:
-            for one in order.inputs:
-                if one.pushed_to and folder_of(one.ref.blob) == CAPTURES:
-                    wanted[one.pushed_to].append((one.ref, order.lo, order.hi))
-        for node, own in list(wanted.items()):
-            if node != self._follower.me.id and all(ref.size < MIN_LEAF_BYTES for ref, *_ in own):
-                del wanted[node]
-        asked = {node: asyncio.ensure_future(self._ask(node, own)) for node, own in wanted.items()}
-        nodes = {one: node for node, own in wanted.items() for one in own}
+        me, pushed, held = self._follower.me.id, *_slices_by_node(orders)
+        asked: dict[Slice, asyncio.Future[dict[Slice, bytes]]] = {}
+        patience_s = PUSH_S if any(order.is_burst for order in orders) else GATHERER_S
+        for node, own in pushed.items():
+            if node == me or any(ref.size >= MIN_LEAF_BYTES for ref, *_ in own):
+                asked |= dict.fromkeys(
+                    own, asyncio.ensure_future(self._ask(node, own, patience_s=patience_s))
+                )
+        for node, own in held.items():
+            asked |= dict.fromkeys(own, call := asyncio.ensure_future(self._ask_holder(node, own)))
+            call.add_done_callback(lambda done: done.cancelled() or done.exception())  # Nobody may await it.
 
         async def read(*one: *Slice) -> bytes:
-            found = await shielded(asked[nodes[one]]) if one in nodes else {}
+            found = await shielded(asked[one]) if one in asked else {}
             if one in found:
                 return found[one]
-            is_expected = found and nodes[one] == self._follower.me.id
+            if HELD in (ref := one[0]).blob:
+                raise NotFound(f"node {ref.holders[0]} doesn't hold {ref.blob}")
+            is_expected = found and one in pushed.get(me, ())
             return await (self._await_or_fetch(one) if is_expected else self.fetch(*one))
 
         try:
@@ -176,6 +202,21 @@ class Pushing:
         finally:
             for future in asked.values():
                 future.cancel()
+
+
+def _slices_by_node(orders: Sequence[Order]) -> tuple[dict[str, list[Slice]], dict[str, list[Slice]]]:
+    """Return the slices of leaves that may have been pushed, and those of partials that are held."""
+    pushed, held = defaultdict[str, list[Slice]](list), defaultdict[str, list[Slice]](list)
+    for order in orders:
+        ranges = ranges_of(orders if order.final else [order]) if order.inputs else []
+        for one in order.inputs:
+            if one.is_held:
+                held[one.ref.holders[0]] += [
+                    (one.ref, lo, hi) for lo, hi in ranges if one.lo < hi and lo < one.hi
+                ]
+            elif one.pushed_to and folder_of(one.ref.blob) == CAPTURES:
+                pushed[one.pushed_to].append((one.ref, order.lo, order.hi))
+    return pushed, held
 
 
 class _Reading:

@@ -139,6 +139,9 @@ class Band(Struct, frozen=True, dict=True):
         """Where its old tiles begin."""
         return sorted({tile.lo for run in self.old.values() for tile in run})
 
+    def cuts_within(self, lo: bytes, hi: bytes) -> tuple[bytes, ...]:
+        return lo, *(key for key in self.edges if lo < key < hi), hi
+
     @cached_property
     def leaves(self) -> list[LeafEntry]:
         """With only the samples in the band."""
@@ -226,7 +229,7 @@ class Plan:
         most, self._least_weight = -(-len(workers) // size), size * shape.least_task_weight
         self._count = max(1, min(most, self._total // self._least_weight))
         # New bands cost a close its pushes and its open connections, so only its own work can call for them.
-        self._needed = min(most, (2 * weight(self._new) + stored // READ_SHARE) // self._least_weight)
+        self._needed = min(most, (2 * weight(self._new) + stored // READ_SHARE) // self._least_weight // 2)
         self._kept = self.day_pages if len(self.day_pages) <= most + most // 4 else ()
 
     def kept_starts(self) -> tuple[bytes, ...]:
@@ -264,8 +267,9 @@ class Plan:
         # Tasks are small enough to keep every core busy.
         cores = sum(worker.cores for worker in workers)
         few_cores = sum(worker.cores for *_, seats in shares for worker in seats[-GATHERERS:])
-        # Those few have the slices already. Of a close with a burst, much goes on to its helpers.
-        most_each = shape.most_task_weight // (1 if any(helpers) else 2)
+        # In a close those few have the slices already. To hand them on costs about as much as to add them.
+        is_pushed = not self._merge and len(starts) == len(self.day_pages)
+        most_each = shape.most_task_weight // (1 if is_pushed else 2)
         few_gather = len(starts) > 1 and weight(self._new) < few_cores * most_each
         few_gather &= len(self._leaves) <= MANY_LEAVES
         gathered = weight(self._new) // (few_cores if few_gather else cores)

@@ -113,7 +113,7 @@ class Schedule:
 
     def add(self, tasks: Sequence[Task]) -> None:
         """Queue each task near its inputs, unless that would overload a worker or part a seat's tasks."""
-        load, seated = dict.fromkeys(self._cores, 0.0), dict[str, str]()
+        load, seated, adopted = dict.fromkeys(self._cores, 0.0), dict[str, str](), Counter[str]()
         fair = sum(task.stretch.weight for task in tasks) / sum(map(self._cores.__getitem__, self._team))
         # Pinned tasks stay in key order, so that those which are stolen are neighbours too.
         for task in sorted(
@@ -122,6 +122,9 @@ class Schedule:
             stays = task.pinned or task.seat or task.has_inputs_near
             near = [w for w in task.near if self._may(w, task) and (stays or load[w] <= fair)]
             worker = near[0] if near and stays else min(near or self._team, key=load.__getitem__)
+            if task.kept and near and (owner := task.old[-1].owner) not in ("", worker):
+                # Those that have its copies share an absent owner's tiles, since they must read them whole.
+                worker, adopted[owner] = near[adopted[owner] % len(near)], adopted[owner] + 1
             worker = seated.setdefault(task.seat, worker) if task.seat else worker
             load[worker] += (task.stretch.weight + 1) / self._cores[worker]
             self.tasks[task.id] = task
@@ -185,7 +188,7 @@ class Schedule:
             insort(self._took_s[task.level], now_s - attempt.started_s)
             blocked, self._blocked = self._blocked, []
             for waiting in blocked:
-                self._requeue(waiting)
+                self._unblock(waiting)
             return
         producer = self._producers.get(result.lost.blob)
         if producer is None:
@@ -217,6 +220,13 @@ class Schedule:
 
     def _requeue(self, task: Task) -> None:
         min((self._queues[worker] for worker in self._team), key=len).appendleft(task)
+
+    def _unblock(self, task: Task) -> None:
+        """Its owner has its index, and was not at fault."""
+        if task.kept and task.near and self._may(task.near[0], task) and task.near[0] not in self._down:
+            self._queues[task.near[0]].append(task)
+        else:
+            self._requeue(task)
 
     def _may(self, worker: str, task: Task) -> bool:
         return worker in self._members or (worker in self._guests and worker in task.near)

@@ -16,6 +16,7 @@ from hypersum.plan.stored import Ref
 # A half-open run of the round's contributions: number 0 is the old snapshot, and the leaves follow.
 Coverage = tuple[int, int]
 OLD: Coverage = (0, 1)
+HELD = ".held-"  # In the name of a partial that is stored nowhere.
 
 
 class Input(Struct, frozen=True, array_like=True):
@@ -28,6 +29,11 @@ class Input(Struct, frozen=True, array_like=True):
     data: bytes = b""  # A *carried* partial has its cells here, and is stored nowhere.
     tap: int = 0  # Of a leaf of the table: the number that its rows are stamped with as they are read.
     pushed_to: str = ""  # Of a leaf: the node that was probably sent its slice while its upload ran.
+
+    @property
+    def is_held(self) -> bool:
+        """Whether it is a partial in its holder's memory, which was named before it had a size."""
+        return HELD in self.ref.blob
 
 
 class Order(Struct, frozen=True):
@@ -51,6 +57,8 @@ class Order(Struct, frozen=True):
         True  # Its period is expected to gain more cells, so the tiles that it writes get indexes.
     )
     cuts: tuple[bytes, ...] = ()  # A partial with these is carried, and none of its blocks lies across one.
+    held: Ref | None = None  # Such a partial stays in its worker's memory instead, under this name.
+    is_burst: bool = False  # Its leaves' gatherers have much to hand on, and are waited for.
 
 
 class Result(Struct, frozen=True):

@@ -68,9 +68,8 @@ class Task:
             1 if final else len(band.team),
             floors={} if self.period is None else band.floors.get(self.period, {}),
             has_lists=self.period in band.known,
-            cuts=(lo, *(key for key in band.edges if lo < key < hi), hi)
-            if band.is_light and not final
-            else (),
+            cuts=band.cuts_within(lo, hi) if band.is_light and not final else (),
+            is_burst=bool(band.helpers) and not final,
             is_open=self.period in (WHOLE_DAY, max(band.old.keys() - {WHOLE_DAY}, default=WHOLE_DAY)),
         )
 

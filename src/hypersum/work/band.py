@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import suppress
 from functools import cache
 from itertools import starmap
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -24,6 +25,7 @@ from hypersum.plan.task import Order, Result
 from hypersum.plan.tree import levels
 from hypersum.store.blob_names import owner_of
 from hypersum.store.waiting import wait_at_most
+from hypersum.work.ahead import Ahead
 from hypersum.work.pages import read_tiles, save_pages
 from hypersum.work.site import Site, all_of, shielded
 from hypersum.work.stopwatch import Stopwatch
@@ -124,15 +126,21 @@ async def lead(
     down: Nodes = tuple,
     worker_of: Callable[[str], Worker | None] = lambda _: None,
     is_still: Callable[[], bool] = bool,
+    *,
+    can_hold: bool = False,
 ) -> BandResult:
-    """Read the band's pages, have its team add the new cells, and store the next pages."""
+    """Read the band's pages, have its team add the new cells, and store the next pages.
+
+    Workers that `can_hold` partials in memory are given a close's orders ahead of time.
+    """
     tiles, known, floors = {}, {}, {}
 
     async def read(period: int, pages: Sequence[BandPage]) -> None:
         try:
-            tiles[period] = await read_tiles(site, (page.tiles for page in pages))
             parts = [page.summary for page in pages if page.summary and page.top == TOP]
-            summaries = [records.unpack(data, BandSummary) for data in await all_of(map(site.part, parts))]
+            both: list[Awaitable[Any]] = [read_tiles(site, (page.tiles for page in pages))]
+            tiles[period], *encoded = await all_of([*both, *map(site.part, parts)])
+            summaries = [records.unpack(data, BandSummary) for data in encoded]
         except (Corrupt, NotFound, Unavailable) as error:
             raise InputLost(pages[0].tiles.ref) from error
         floors[period] = highest_floors(summaries)
@@ -144,7 +152,7 @@ async def lead(
     except InputLost as error:
         return BandResult(lost=error.ref)
     band = replace(band, known=known, floors=floors).with_tiles(tiles, worker_of)
-    return await store(site, band, await drive(band, dispatch, down, is_still))
+    return await store(site, band, await drive(band, dispatch, down, is_still, can_hold=can_hold))
 
 
 async def store(site: Site, band: Band, result: BandResult) -> BandResult:
@@ -160,13 +168,18 @@ async def store(site: Site, band: Band, result: BandResult) -> BandResult:
 
 
 async def drive(
-    band: Band, dispatch: Dispatch, down: Nodes, is_still: Callable[[], bool] = bool
+    band: Band,
+    dispatch: Dispatch,
+    down: Nodes,
+    is_still: Callable[[], bool] = bool,
+    *,
+    can_hold: bool = False,
 ) -> BandResult:
     """Run the band's tree on its team. `dispatch` has a worker perform an order.
 
     While the round `is_still`, its tasks wait on their workers, and none of them is slow for that.
     """
-    clock = Stopwatch(is_still)
+    clock, ahead = Stopwatch(is_still), Ahead(band, dispatch)
     schedule, started_s = Schedule(band.team, band.guests, patient=band.is_background), clock()
     running: dict[asyncio.Future[Result], Attempt] = {}
     done_levels, attempts = [], 0
@@ -183,9 +196,12 @@ async def drive(
             schedule.add(tasks)
             half_s = 0.0
             while not schedule.finished:
-                for attempt in schedule.start(clock(), down()):
+                started = schedule.start(clock(), down())
+                if can_hold and not attempts and len(started) == len(tasks):
+                    ahead.begin(started, down())
+                for attempt in started:
                     order = attempt.task.order(band, schedule.results)
-                    running[future := asyncio.ensure_future(dispatch(attempt.worker, order))] = attempt
+                    running[future := asyncio.ensure_future(ahead.dispatch(attempt, order))] = attempt
                     future.add_done_callback(on_end)
                     attempts += 1
                 await wait_at_most(wake, TICK_S)
@@ -206,6 +222,7 @@ async def drive(
     except InputLost as error:
         return BandResult(lost=error.ref)
     finally:
+        ahead.close()
         for left in running:
             left.cancel()
     times += [(overtaken.worker, clock() - overtaken.started_s) for overtaken in running.values()]

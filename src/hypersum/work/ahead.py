@@ -1,0 +1,92 @@
+"""Start a close's second level together with its first, so that no worker waits for the lead between them.
+
+A gatherer holds its sum in memory, under a name that the lead has chosen. So the lead knows the first level's
+results beforehand, and sends the orders that follow from them. Their reads wait at the gatherers.
+
+The schedule knows nothing of this. It later starts those attempts as ever, and one whose worker already has
+that very order takes over the call. If another gatherer has won, the orders differ and are sent afresh.
+journal/warm-rounds.md has the figures.
+"""
+
+import asyncio
+import os
+from collections.abc import Awaitable, Callable, Collection, Sequence
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from hypersum.capture.census import Kind
+from hypersum.errors import Unavailable
+from hypersum.plan.bands import Band
+from hypersum.plan.cuts import marks_within
+from hypersum.plan.manifest import TileEntry
+from hypersum.plan.schedule import Attempt, Schedule
+from hypersum.plan.stored import Ref
+from hypersum.plan.task import HELD, Order, Result
+from hypersum.plan.tree import levels
+
+Dispatch = Callable[[str, Order], Awaitable[Result]]
+LEAVING_S = 0.002  # The first level's calls leave before the second is planned.
+
+
+def _suits(band: Band) -> bool:
+    """Whether somebody waits for it, and its partials are too large to carry but small enough to hold."""
+    is_close = band.kind is Kind.PACKETS and not (band.is_background or band.is_long or band.helpers)
+    fits = len(band.samples) * band.shape.sample_stride <= band.gatherers * band.shape.most_task_weight
+    return is_close and fits and any(band.pages.values()) and not (band.alone or band.is_light)
+
+
+class Ahead:
+    def __init__(self, band: Band, dispatch: Dispatch) -> None:
+        self._band, self._dispatch = band, dispatch
+        self._promised: dict[Attempt, Result] = {}
+        self._sent: dict[tuple[str, int], tuple[Order, asyncio.Future[Result]]] = {}  # By worker and task.
+        self._calls: list[asyncio.Future[Result]] = []
+        self._timer: asyncio.TimerHandle | None = None
+
+    def begin(self, first: Sequence[Attempt], down: Collection[str]) -> None:
+        """Given an attempt at each task of the first level, none of which has been dispatched."""
+        if _suits(self._band) and all(attempt.task.period is None for attempt in first):
+            self._promised = {attempt: self._promise(attempt) for attempt in first}
+            self._timer = asyncio.get_running_loop().call_later(LEAVING_S, self._send_second, down)
+
+    def _promise(self, attempt: Attempt) -> Result:
+        """Its marks are its leaves' samples, which count a cell once for each leaf."""
+        band, (lo, hi, _) = self._band, attempt.task.stretch
+        name = f"{band.day}/{band.round_id}{HELD}{os.urandom(6).hex()}"
+        leaves = (band.leaves[one.covers[0] - 1] for one in attempt.task.stored)
+        marks = sorted((key, band.shape.sample_stride) for leaf in leaves for key in leaf.samples)
+        tile = TileEntry(lo, hi, Ref(name, (attempt.worker,), 0, 0), 0)
+        return Result((tile,), marks=tuple(marks_within(marks, lo, hi)))
+
+    def _send_second(self, down: Collection[str]) -> None:
+        band, schedule = self._band, Schedule(self._band.team, self._band.guests)
+        next(tree := levels(band, schedule.results))
+        schedule.results.update((attempt.task.id, result) for attempt, result in self._promised.items())
+        schedule.add(next(tree, []))
+        for attempt in schedule.start(0, down):
+            order = attempt.task.order(band, schedule.results)
+            self._calls.append(call := asyncio.ensure_future(self._dispatch(attempt.worker, order)))
+            call.add_done_callback(lambda done: done.cancelled() or done.exception())  # Nobody may await it.
+            self._sent[attempt.worker, attempt.task.id] = order, call
+
+    async def dispatch(self, attempt: Attempt, order: Order) -> Result:
+        if promise := self._promised.get(attempt):
+            held = replace(order, cuts=self._band.cuts_within(order.lo, order.hi), held=promise.tiles[0].ref)
+            return result if (result := await self._dispatch(attempt.worker, held)).lost else promise
+        if self._timer and attempt.task.level > 1:
+            self._timer.cancel()
+        sent, call = self._sent.pop((attempt.worker, attempt.task.id), (None, None))
+        # One that has given up on a partial may have asked too soon.
+        if call and sent == order:
+            had_ended = call.done()
+            with suppress(*[Unavailable] * had_ended):
+                if not (result := await call).lost or not had_ended:
+                    return result
+        return await self._dispatch(attempt.worker, order)
+
+    def close(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        for one in self._calls:
+            one.cancel()
