@@ -46,10 +46,10 @@ def padded_node() -> None:
             absent.append(replace(follower.me, id=name, address=f"host{n}:7400", disk=disk, tenure=tenure))
         return replace(own, members=(*own.members, *absent), groups=own.groups + groups)
 
-    def padded_note(round_: Round, step: str) -> None:
-        note(round_, step)
+    def padded_note(round_: Round, step: str) -> float:
         if step == "written":
             round_._timeline[os.urandom(MANIFEST_BYTES).hex()] = 0
+        return note(round_, step)
 
     Follower.roster, Round.note = padded_roster, padded_note
     command()
@@ -84,6 +84,7 @@ def main() -> None:
     parser.add_argument("--readers", type=int, default=2000)
     parser.add_argument("--processes", type=int, default=16)
     args, cores, pids = parser.parse_args(), sorted(os.sched_getaffinity(0)), []
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Or the nodes would outlive the run.
     cluster = local.up(args.folder, CONTROLS, control_nodes=CONTROLS)
     local.down(args.folder)
     try:
