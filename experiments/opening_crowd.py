@@ -12,6 +12,7 @@ import os
 import shutil
 import signal
 import sys
+import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
@@ -56,13 +57,14 @@ def padded_node() -> None:
 
 
 def crowd(client_file: Path, count: int, at_s: float) -> list[float | None]:
-    decode = requester.decode_reply
-    requester.decode_reply = lambda reply, kind: None if kind is api.Roster else decode(reply, kind)
+    decode, own = requester.decode_reply, threading.local()
+    requester.decode_reply = lambda reply, kind: None if vars(own) else decode(reply, kind)
 
     def read(client: Cluster) -> float | None:
         time.sleep(max(0, at_s - time.time()))
         try:
             client.manifest(DAY)
+            own.has_opened = True
             client.call(api.GetRoster())
         except HypersumError:
             return None
