@@ -70,6 +70,7 @@ The testers, reviewers and developers that it names were language models.
 | [format-7](format-7.md) | The design of one table of links, services, taps and hours, beside the unchanged links, and the plan to build it. A generated day takes 60 bytes a cell, and 50 without quiet minutes, where it took 66 |
 | [reading-the-table](reading-the-table.md) | Scans turn the table's rows into links as they decode them, so every reader works on every column. `top` by bytes became a scan, at 26 ns a row |
 | [sharing-scans](sharing-scans.md) | A tile's holders take its scans as they have room, and the decoder sifts rows. In a model of 214 workers that halves most questions, but `top` by bytes still scans the day |
+| [first-answers](first-answers.md) | A close's first reader gets the manifest and top lists from the coordinator's memory, and a row over open links. A sweep gives way to a close as a whole, or not at all |
 | [crowds-and-a-close](crowds-and-a-close.md) | Beside other readers, a wide question stands back for a close in every role, and waiting no longer counts as lateness. The gain is not measured at full size |
 | [alerts](alerts.md) | Findings go to chat, mail and syslog through Apprise, each channel from a queue of its own. A flood at a live tap was told after 5 to 11 s |
 | [table-at-scale](table-at-scale.md) | On 219 machines bytes come 4 to 6 s after a close, and 82 s after a backlog. The table's steps double the close straight after a backlog, and the hold costs the backlog a quarter |

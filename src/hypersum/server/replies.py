@@ -171,11 +171,12 @@ class Replies:
             # What is left of a full disk is for publication.
             reply.spooled = bool(self._rivals(reply)) and self._storage.room()[1] >= 0
             stack.enter_context(self._place(reply))
-            read_at: ReadAt = partial(_part_of, answer)
-            if reply.spooled:
-                stack.enter_context(self._storage.blobs.claim("read", size))
-                stack.enter_context(self._borrowing(reply, size))
-                read_at = stack.enter_context(await _on(self._senders, partial(self._spool, answer))).at
+            if not reply.spooled:
+                await reply.start(response, answer)
+                return response
+            stack.enter_context(self._storage.blobs.claim("read", size))
+            stack.enter_context(self._borrowing(reply, size))
+            read_at = stack.enter_context(await _on(self._senders, partial(self._spool, answer))).at
             del answer
             await reply.start(response, b"")
             return await self._send(reply, response, read_at, 0, size)
