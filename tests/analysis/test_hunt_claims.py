@@ -61,8 +61,8 @@ def test_no_findings_never_pass_for_a_quiet_time_that_is_missing(tmp_path):
     assert run(store, f"hunt {DAY} --hour 9").stderr.endswith("no findings\n")
     assert run(store, f"host {HOST} {DAY} --hour 9").exit_code == 0
     assert [run(store, f"{line} {DAY} --hour 5").exit_code for line in ("hunt", f"host {HOST}")] == [3, 3]
-    (caveat,) = json.loads(run(store, f"hunt {DAY} --hour 5 --json").stdout)["caveats"]
-    assert caveat["kind"] == "gaps"
+    caveats = json.loads(run(store, f"hunt {DAY} --hour 5 --json").stdout)["caveats"]
+    assert [(caveat["day"], caveat["kind"]) for caveat in caveats] == [(DAY, "gaps"), (EVE, "gaps")]
 
 
 def test_a_first_day_has_a_short_list_with_the_strongest_of_each_kind_and_the_largest_host(tmp_path):

@@ -28,6 +28,7 @@ def test_a_part_of_the_packets_never_replaces_an_earlier_result(tmp_path):
     with pytest.raises(NotFound, match="may lack some"):
         run(store, f"packets {DAY} --port 7 --out {tmp_path}/part.pcapng")
     assert (tmp_path / "part.pcapng").exists()
+    assert "part.pcapng may lack some" in (tmp_path / "part.pcapng.caveats.txt").read_text()
 
 
 @pytest.mark.parametrize("time", ["09:01-09:02", "09:00-10:00", "09:02.5", f"{DAY}T09:01-09:02", NEXT_DAY])

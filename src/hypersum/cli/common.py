@@ -109,9 +109,9 @@ def print_json_chunks(chunks: Iterable[bytes]) -> None:
 
 
 def _doubts(day: object) -> "list[Caveat]":
-    """Return the caveats that JSON holds: those of one day, or with None those of all."""
+    """Return the caveats that JSON holds: those of one day and of the skipped, or with None those of all."""
     doubts = (caveat for caveat in told_caveats if caveat.is_doubt)
-    return [caveat for caveat in doubts if day in (None, caveat.day)]
+    return [caveat for caveat in doubts if day in (None, caveat.day) or caveat.kind == "missing"]
 
 
 def _with_caveats(encoded: bytes, day: object) -> bytes:

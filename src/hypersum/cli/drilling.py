@@ -1,5 +1,6 @@
 """Commands that look more closely than the hour or the link: drill, minutes and packets."""
 
+from contextlib import ExitStack
 from itertools import chain
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -145,23 +146,28 @@ def packets(
     from hypersum.analysis.export.pcap import packet_file
     from hypersum.analysis.kept.conditions import Conditions
     from hypersum.analysis.kept.packets import write_packets
+    from hypersum.analysis.reader.caveats import Caveat
 
     view = choice.open()
     conditions = Conditions.parse(view.asked.days, proto=proto, port=port, start=start, end=end)
-    with noting(path := output_path(out), view.notes()), packet_file(path, view.store) as file:
+    path = output_path(out)
+    with ExitStack() as beside, packet_file(path, view.store) as file:
         found = write_packets(view, file, conditions)
         if found.missing and path and is_file(path) and path.stat().st_size:
             raise NotFound(
                 f"{out} is left as it was, since some captures are gone: {found.cause}: "
                 "to have what is still kept, write to a new file"
             )
-    if found.missing:
-        # The matrix can't say how many of the missing packets meet the conditions.
-        is_known = found.expected and conditions == Conditions()
-        share = (
-            f"has only {found.selected:,} of the {found.expected:,}" if is_known else "may lack some of the"
-        )
-        raise NotFound(f"{out} {share} selected packets: {found.cause}")
+        lacks = []
+        if found.missing:
+            # The matrix can't say how many of the missing packets meet the conditions.
+            is_known = found.expected and conditions == Conditions()
+            share = f"has only {found.selected:,} of the {found.expected:,}"
+            text = f"{out} {share if is_known else 'may lack some of the'} selected packets: {found.cause}"
+            lacks.append(Caveat(view.selection.days[0], "left_out", text))
+        beside.enter_context(noting(path, [*view.notes(), *lacks]))
+    if lacks:
+        raise NotFound(lacks[0].text)
     note(f"{count_text(found.chosen, 'packet')} from {count_text(len(found.captures), 'capture')}")
     if not found.chosen and (path is None or is_stream(path)):
         found_nothing()

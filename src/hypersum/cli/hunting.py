@@ -21,6 +21,8 @@ from hypersum.cli.common import (
     print_json_list,
     print_table,
     printable,
+    told_caveats,
+    told_lacks,
 )
 from hypersum.cli.reading import print_cells
 from hypersum.cli.selection import (
@@ -47,6 +49,7 @@ if TYPE_CHECKING:
     from hypersum.analysis.hunt.alerts import Channel
     from hypersum.analysis.hunt.follow import Search
     from hypersum.analysis.hunt.site_files import SiteFiles
+    from hypersum.analysis.reader.caveats import Caveat
     from hypersum.analysis.reader.view import View
 
 _SET = "ADDRESS|PREFIX|@FILE"
@@ -128,6 +131,7 @@ def diff(
     other = open_against(view, days, hours, against_version, announced)
     for caveat in unlike_sides(view, other):
         announce(caveat)
+        told_lacks.extend([caveat.text] * (caveat.kind == "no_tap"))
     columns, names = (view.selection.column, "against", "change"), open_labels(labels)
     if n is None:
         batches = listing.compared(changes(view, other, new=new, gone=gone))
@@ -237,9 +241,16 @@ def hunt(
     look = partial(search.hunt, baseline_days=days, recurring=everything, narrowed=options)
 
     def findings(view: "View", is_glance: bool = False) -> list[dict[str, Any]]:
+        caveats = view.surprises() if follow else told_caveats
+
+        def keep(caveat: "Caveat") -> None:
+            if caveat.is_doubt and caveat not in caveats:
+                caveats.append(caveat)
+
         if follow:
             found = look(
                 view,
+                on_caveat=keep,
                 site=files.site,
                 most=search.MAX_FOLLOWED,
                 is_glance=is_glance,
@@ -248,9 +259,17 @@ def hunt(
             )
         else:
             found = look(
-                view, site=files.site, lists_largest=True, on_note=note, on_lack=note, on_baseline=note
+                view,
+                on_caveat=keep,
+                site=files.site,
+                lists_largest=True,
+                on_note=note,
+                on_lack=note,
+                on_baseline=note,
             )
-        return list(names.added_to([replace(each, command=each.command + ending) for each in found]))
+        listed = names.added_to([replace(each, command=each.command + ending) for each in found])
+        # Each alert travels alone, so it has them all.
+        return [each | {"caveats": caveats} if follow and caveats else each for each in listed]
 
     if follow:
         from hypersum.analysis.hunt.alerts import Webhook, services

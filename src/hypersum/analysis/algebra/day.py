@@ -132,7 +132,7 @@ class Day(Assoc):
         """Say when each of these was at either end of a packet, or with `links` with whom, as `seen` does."""
         asked: Any = self._view, listed(keys), ("src", "dst")
         batches = contacts(*asked, most_peers=index(n)) if links else seen(*asked, unseen=False)  # type: ignore[misc]
-        return self._records(chain.from_iterable(batches), Contact if links else Sighting)
+        return self._told_of(keys)._records(chain.from_iterable(batches), Contact if links else Sighting)
 
     def group(
         self, both: File | None = None, *, src: File | None = None, dst: File | None = None
@@ -148,10 +148,14 @@ class Day(Assoc):
         column = self._view.selection.column
         return Records(counted(rows, column), counting(kind, column), self.caveats)
 
+    def _told_of(self, *keys: Keys | None) -> Self:
+        """Add the caveats of those that are vectors."""
+        return self._indexed(self._term, *(one for one in keys if one is not None))
+
     def _announced(self) -> Self:
-        overlaps = (note.text for note in self._view.notes() if note.kind == "overlap")
-        for caveat in (*self._view.warnings(), *overlaps):
-            warnings.warn(caveat, stacklevel=3)
+        for caveat in self._view.surprises():
+            if caveat.kind != "offloading":  # Its packets are all there, once.
+                warnings.warn(caveat.text, stacklevel=3)
         return self
 
     def drill(
@@ -224,7 +228,7 @@ class Day(Assoc):
         `home` or earlier days.
         """
         self._view.require_packets()
-        notes: list[str] = []
+        notes, caveats = list[str](), self._told_of(home, watch).caveats
         ours, feed = (None if keys is None else written(keys) for keys in (home, watch))
         site = Site(ours, Known() if known is None else Known.read(Path(known)), feed)
         found = hunt.hunt(
@@ -235,10 +239,11 @@ class Day(Assoc):
             lists_largest=True,
             on_note=notes.append,
             on_lack=notes.append,
+            on_caveat=lambda caveat: caveats.append(caveat.text),
         )
         for note in notes:
             warnings.warn(note, stacklevel=2)
-        return Records(found, Finding, self.caveats)
+        return Records(found, Finding, [*dict.fromkeys(caveats)])
 
     def _narrowed(self, term: Term) -> Self:
         if isinstance(term, Stored):

@@ -151,7 +151,7 @@ class Stored(Term):
             return None
         found = {day: view.whole(day) for view in (mine, theirs) for day in view.manifests}
         both = View(mine.source, structs.replace(chosen[0], days=tuple(manifests)), manifests, found=found)
-        return replace(self, view=both, added=True)
+        return replace(self, view=both.noting([*mine.borrowed, *theirs.borrowed]), added=True)
 
     def row_sums(self) -> Iterator[Cells]:
         for rows in self.view.rows(by_destination=self.transposed):

@@ -1,11 +1,13 @@
 """What an export records of where it came from, so that it can be cited, repeated and read back."""
 
 import re
+from collections.abc import Iterable
 from hashlib import sha256
 
 import msgspec
 from msgspec.structs import asdict
 
+from hypersum.analysis.reader.caveats import Caveat
 from hypersum.analysis.reader.view import View
 from hypersum.analysis.shared.addresses import Addresses
 from hypersum.analysis.shared.notation import range_text
@@ -41,8 +43,7 @@ def metadata(view: View, *, anonymized: bool) -> dict[str, str]:
         **({"service": service_text(chosen.service)} if chosen.service is not None else {}),
         **({"new_since": view.earlier.selection.range_text} if view.earlier else {}),
     }
-    gaps = {caveat.day: caveat.gaps for caveat in view.notes() if caveat.gaps}
-    overlaps = {caveat.day: caveat.overlaps for caveat in view.notes() if caveat.overlaps}
+    gaps, overlaps = (_by_day(view.notes(), name) for name in ("gaps", "overlaps"))
     return {
         "hypersum.day": chosen.range_text,
         "hypersum.version": ",".join(str(manifest.version) for manifest in view.manifests.values()),
@@ -52,6 +53,15 @@ def metadata(view: View, *, anonymized: bool) -> dict[str, str]:
         **({"hypersum.gaps": msgspec.json.encode(gaps).decode()} if gaps else {}),
         **({"hypersum.overlaps": msgspec.json.encode(overlaps).decode()} if overlaps else {}),
     }
+
+
+def _by_day(caveats: Iterable[Caveat], name: str) -> dict[str, dict[str, list[tuple[int, int]]]]:
+    """A day has two caveats of a kind if `--new-since` reaches into it."""
+    found = dict[str, dict[str, list[tuple[int, int]]]]()
+    for caveat in caveats:
+        for tap, spans in getattr(caveat, name).items():
+            found.setdefault(caveat.day, {}).setdefault(tap, []).extend(spans)
+    return found
 
 
 def d4m_label(chosen: Selection) -> str:

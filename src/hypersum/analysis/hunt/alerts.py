@@ -120,6 +120,7 @@ def in_words(finding: dict[str, Any]) -> Sequence[str]:
     way = f", {finding['direction']}" if finding.get("direction") else ""
     title = f"{finding['kind']} {finding['address']}{label}{way}, {finding['day']}"
     text = f"{finding['why']}. Finding {finding['id']}. To see it: {finding['command']}"
+    text = "".join(f"{caveat['text']}. " for caveat in finding.get("caveats", ())) + text
     return ["".join(c if c.isprintable() else " " for c in line) for line in (title, text)]
 
 

@@ -24,6 +24,7 @@ from hypersum.analysis.hunt.alerts import Channel
 from hypersum.analysis.hunt.episodes import PAUSE_HOURS, is_early
 from hypersum.analysis.hunt.findings import first_id_of, numbered
 from hypersum.analysis.hunt.outbox import Outbox
+from hypersum.analysis.reader.caveats import with_taps
 from hypersum.analysis.reader.measured import with_table
 from hypersum.analysis.reader.view import View
 from hypersum.analysis.shared.selection import Selection
@@ -204,8 +205,9 @@ class Follower:
         manifest, wanted = view.manifests[day], set(self._selection.taps)
         for tap in sorted(wanted - manifest.taps.keys()):
             self._note_once(f"{day} has nothing from the tap {tap!r} so far")
-        for caveat in view.warnings():
-            self._note_once(caveat)
+        own = {day: with_taps(manifest, wanted) if wanted else manifest}  # No capture is read for this.
+        for caveat in view.with_sums(tuple(wanted), self._source, own).surprises():
+            self._note_once(caveat.text)
         stamp = day, manifest.version, manifest.created_s
         hunted = self._db.execute("SELECT * FROM hunted WHERE day = ?", [day]).fetchone()
         edition = self._edition(), may_come(manifest)

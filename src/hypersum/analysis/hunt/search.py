@@ -5,7 +5,7 @@ journal/hunt-on-the-table.md says why it works as it does.
 
 import re
 from collections import Counter
-from collections.abc import Collection, Hashable, Iterable, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterable, Sequence
 from contextlib import suppress
 from datetime import date
 from functools import cache
@@ -18,6 +18,7 @@ from hypersum.analysis.hunt.largest import largest, leaders_of
 from hypersum.analysis.hunt.one_day import Hunt
 from hypersum.analysis.hunt.site import Site
 from hypersum.analysis.kept.tap import OfTaps
+from hypersum.analysis.reader.caveats import Caveat
 from hypersum.analysis.reader.measured import lack_of
 from hypersum.analysis.reader.view import View
 from hypersum.analysis.shared.notation import range_text
@@ -95,6 +96,7 @@ def hunt(
     on_note: Note = lambda _: None,
     on_lack: Note = lambda _: None,
     on_baseline: Note = lambda _: None,
+    on_caveat: Callable[[Caveat], object] = lambda _: None,
 ) -> list[Finding]:
     """Return the findings that touch the view's hours, most notable first.
 
@@ -106,8 +108,9 @@ def hunt(
     They name a version that is superseded, or with `names_versions` any.
 
     `on_note` is told why findings may be missing or wrong, `on_lack` what would make them better, and
-    `on_baseline` what was compared and what was left out. A glance reads only what each destination
-    received in the newest hours, and finds floods and quiet taps.
+    `on_baseline` what was compared and what was left out. `on_caveat` gets the baseline's caveats, whose
+    texts are notes too. A glance reads only what each destination received in the newest hours, and finds
+    floods and quiet taps.
     """
     view.require_all_links("a hunt can't be run")
     chosen, on_note, site = view.selection, cache(on_note), site or Site()  # Each note once.
@@ -135,7 +138,9 @@ def hunt(
                 opened = opened.beside(Selection(days, so_far=True, filter=chosen.filter, taps=chosen.taps))
         for caveat in opened.notes():  # A follower would repeat one that names a snapshot.
             unpublished = f"{caveat.day} may be incomplete: it is not published, so its snapshot is compared"
-            on_note(unpublished if caveat.kind in ("so_far", "unfinished") else caveat.text)
+            is_snapshot = caveat.kind in ("so_far", "unfinished")
+            on_caveat(told := Caveat(caveat.day, "unfinished", unpublished) if is_snapshot else caveat)
+            on_note(told.text)
         lasting = _last_ids(found.values())
         own = view.where(days=(day,))  # A command fails if it names a tap that its day lacks.
         version = own.whole(day).version

@@ -19,6 +19,7 @@ from hypersum.analysis.kept.captures import Found, Kept
 from hypersum.analysis.kept.jobs import Share
 from hypersum.analysis.kept.leaves import AddRange, Recount, Summed
 from hypersum.analysis.kept.planning import Planned, fetch_plans
+from hypersum.analysis.reader.caveats import with_taps
 from hypersum.analysis.reader.measured import lack_of
 from hypersum.analysis.reader.sites import Here, ask, open_site, perform_here
 from hypersum.analysis.shared.selection import Selection
@@ -236,18 +237,13 @@ class OfTaps(Source):
 
     def narrowed(self, manifest: Manifest) -> Manifest:
         """Return a day with only these taps. If its table has them, its periods state only their packets."""
-        taps = {tap: seen for tap, seen in manifest.taps.items() if tap in self._taps}
-        hourly = map(sum, zip(*(seen.packets for seen in taps.values()), strict=True))
+        own = with_taps(manifest, self._taps)
+        hourly = map(sum, zip(*(seen.packets for seen in own.taps.values()), strict=True))
         packets = {hour: count for hour, count in enumerate(hourly) if count}
         packets |= {WHOLE_DAY: sum(packets.values())} if packets else {}
         periods: Mapping[int, Period] = {number: Period(count, None, 0) for number, count in packets.items()}
         return replace(
-            manifest,
-            periods=self._recounted(manifest, list(packets)) if lack_of(manifest, ["taps"]) else periods,
-            taps=taps,
-            unsigned_taps=tuple(tap for tap in manifest.unsigned_taps if tap in self._taps),
-            signed_off=tuple(tap for tap in manifest.signed_off if tap in self._taps),
-            crowds={tap: own for tap, own in manifest.crowds.items() if tap in self._taps},
+            own, periods=self._recounted(manifest, list(packets)) if lack_of(manifest, ["taps"]) else periods
         )
 
     def _recounted(self, manifest: Manifest, periods: Sequence[int]) -> Mapping[int, Period]:

@@ -40,9 +40,10 @@ def _reports(view: View, manifest: Manifest) -> list[TapReport]:
     tunnelled = defaultdict[str, Counter[str]](Counter)
     fragments, mirrored = Counter[str](), Counter[str]()
     for receipt in Receipts(view.source, manifest).included:
-        for index, _ in receipt.segment.added_from(receipt.first):
-            tunnelled[receipt.tap].update(receipt.segment.pieces[index].census.tunnelled)
-            fragments[receipt.tap] += receipt.segment.pieces[index].census.fragments
+        for index, skip in receipt.segment.added_from(receipt.first):
+            census = (receipt.segment.counted(index, skip) or receipt.segment.pieces[index]).census
+            tunnelled[receipt.tap].update(census.tunnelled)
+            fragments[receipt.tap] += census.fragments
         counts = receipt.hours
         mirrored[receipt.tap] += receipt.packets * receipt.segment.mirror
         for count in counts:
@@ -54,7 +55,7 @@ def _reports(view: View, manifest: Manifest) -> list[TapReport]:
             delays[receipt.tap] = min(delay, delays.get(receipt.tap, delay))
     gaps = gaps_of(view.source, manifest, view.selection.hours_of(manifest.day), reached_s=reached_s)
     reports, crowds = [], overlaps_of(manifest, view.selection.hours_of(manifest.day))
-    for tap in sorted({*manifest.taps, *manifest.unsigned_taps, *manifest.signed_off}):
+    for tap in sorted({*manifest.taps, *manifest.unsigned_taps, *manifest.signed_off, *manifest.silent_taps}):
         seen = manifest.taps.get(tap)
         hours = seen.packets if seen else (0,) * len(HOURS)
         reports.append(

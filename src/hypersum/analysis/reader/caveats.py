@@ -142,6 +142,18 @@ def _of_day(source: Source, selection: Selection, manifest: Manifest, *, is_own:
         yield Caveat(day, "older_rule", text)
 
 
+def with_taps(manifest: Manifest, taps: Collection[str]) -> Manifest:
+    """Keep what a manifest says of these taps, and so their caveats. Its periods stay those of all."""
+    return replace(
+        manifest,
+        taps={tap: seen for tap, seen in manifest.taps.items() if tap in taps},
+        unsigned_taps=tuple(tap for tap in manifest.unsigned_taps if tap in taps),
+        signed_off=tuple(tap for tap in manifest.signed_off if tap in taps),
+        silent_taps=tuple(tap for tap in manifest.silent_taps if tap in taps),
+        crowds={tap: own for tap, own in manifest.crowds.items() if tap in taps},
+    )
+
+
 def _fewer_writers(manifest: Manifest) -> Iterator[tuple[str, str]]:
     """Yield each tap that never has as many files at once as it has writers. No gap shows that.
 

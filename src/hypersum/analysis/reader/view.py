@@ -161,7 +161,8 @@ class View:
 
     def require_taps(self, taps: Collection[str], *, expected: Iterable[str] = ()) -> None:
         """Refuse a tap that is neither known to these days nor `expected`, since it may be mistyped."""
-        known = self.known_taps.union(expected)
+        stopped = (tap for day in self.manifests for tap in self.whole(day).silent_taps)
+        known = self.known_taps.union(expected, stopped)
         if not taps or not known.issuperset(taps):
             name, days = min(set(taps) - known, default=""), days_text(self.selection.days)
             raise NotFound(f"{days} has no tap {name!r}: the taps are {', '.join(sorted(known)) or 'none'}")
@@ -304,16 +305,17 @@ class View:
         return [caveat.text for caveat in self.notes() if caveat.is_shortfall]
 
     def warnings(self) -> list[str]:
-        """The shortfalls, less what a reader of `so_far` expects: a snapshot, and sign-offs yet to come."""
+        """The shortfalls that a reader doesn't expect."""
+        return [caveat.text for caveat in self.surprises() if caveat.is_shortfall]
+
+    def surprises(self) -> list[Caveat]:
+        """The doubts, less the sign-offs that a reader of `so_far` knows are yet to come."""
         notes = self.notes()
         filling = {
             note.day for note in notes if note.kind == "so_far" and is_unfinished(self.whole(note.day))
         }
         return [
-            note.text
-            for note in notes
-            if note.is_shortfall and note.kind != "so_far"
-            if note.kind != "unsigned" or note.day not in filling
+            note for note in notes if note.is_doubt and (note.kind != "unsigned" or note.day not in filling)
         ]
 
     def is_unfinished(self, day: str) -> bool:
