@@ -54,8 +54,8 @@ def test_verify_finds_a_wrong_degree_far_down_a_list(published, monkeypatch):
     assert f"{DAY}: its tiles don't add up to its page's summary" in verify.verify(published[0], DAY).problems
 
 
-def test_a_new_reader_has_an_hour_s_top_list_after_two_requests(published, monkeypatch):
-    """That of the whole day may come with the manifest: see tests/cluster/test_openings.py."""
+def test_a_new_reader_has_a_long_top_list_after_two_requests(published, monkeypatch):
+    """A short one may come with the manifest: see tests/cluster/test_openings.py."""
     routes, stream = [], Transport.stream
 
     def noting(transport, address, route, *rest):
@@ -66,6 +66,5 @@ def test_a_new_reader_has_an_hour_s_top_list_after_two_requests(published, monke
     monkeypatch.setattr("hypersum.client.requester.load", lambda *_: published[0].source.config)
     monkeypatch.setattr("hypersum.analysis.reader.outline._recent.get", lambda _: None)
     with Cluster("client.toml") as reader:
-        view = View.open(reader, Selection((DAY,)))
-        assert top(view.where(hours=(min(view.manifests[DAY].periods),)), "fan-out", 1)
+        assert top(View.open(reader, Selection((DAY,))), "fan-out", 1000)
     assert list(dict.fromkeys(routes)) == ["find-manifest", "jobs"]
