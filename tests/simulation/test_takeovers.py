@@ -7,6 +7,7 @@ from unittest.mock import patch
 import pytest
 
 from hypersum.capture.census import ONLY_PACKETS
+from hypersum.control import ready_lists
 from hypersum.control.election import GONE_STALE_S
 from hypersum.control.nodes.heartbeat import SLOW_HEARTBEAT_S
 from hypersum.etcd.absence import KNOCK_S
@@ -14,6 +15,7 @@ from hypersum.node.ingest import Ingest
 from hypersum.node.recounting import NodePieces
 from hypersum.node.relay import GREETING_S
 from hypersum.node.sending import STALL_S
+from hypersum.node.storage import Storage
 from hypersum.node.team_heartbeats import ECHO_S
 from hypersum.plan import bands
 from hypersum.protocol import api
@@ -207,3 +209,28 @@ def test_a_silent_nodes_leaves_are_made_again_before_their_round_begins_and_only
     file = file_of(0, start_s=0, packets=100)
     counted, lost, chunks = [], [], [file.data]
     simulate(scenario(), 0)
+
+
+def test_a_new_term_fetches_only_the_lists_of_receipts_that_its_standby_has_not_seen():
+    async def part(storage, part, read=Storage.part):
+        if storage.follower.me.control and ".receipts-" in part.ref.blob:
+            fetched.append((storage.follower.me.id, part.digest))
+        return await read(storage, part)
+
+    async def scenario():
+        cluster = await started(18, files, tile_cells=16, fan_in=3)
+        for file in files:
+            await cluster.send(file)
+        await cluster.publish(api.Publish, DAY)
+        await asyncio.sleep(3 * ready_lists.EVERY_S)
+        [(first, coordinator)] = coordinators(cluster).items()
+        assert coordinator.index.day(DAY).archived == len(files)
+        followed = [pair for pair in fetched if pair[0] != first.id]
+        assert len({node for node, _ in followed}) == 2 and len(set(followed)) == len(followed)
+        fetched.clear()
+        ledger = await (await replace_coordinator(cluster, {first})).index.ledger(DAY)
+        assert ledger.receipts == (await coordinator.index.ledger(DAY)).receipts and not fetched
+
+    files, fetched = [file_of(stream, start_s=100 * stream, packets=40) for stream in range(4)], []
+    with patch("hypersum.store.index.ARCHIVE_RECEIPTS", 1), patch.object(Storage, "part", part):
+        simulate(scenario(), 0)

@@ -24,6 +24,7 @@ from hypersum.control.calls.retracting import Retracting
 from hypersum.control.calls.signers import Signers
 from hypersum.control.nodes.heartbeat import Heartbeats
 from hypersum.control.nodes.pulse import FeelPulse
+from hypersum.control.ready_lists import FILLING_S
 from hypersum.control.restore.backing_up import Backups
 from hypersum.control.restore.calls import Restoring
 from hypersum.control.restore.first_token import settle_first_token
@@ -66,14 +67,13 @@ from hypersum.protocol.messages import (
 )
 from hypersum.protocol.uploads import Lease
 from hypersum.store.commits import Commits
-from hypersum.store.index import DayIndex
+from hypersum.store.index import DayIndex, PartReader
 from hypersum.store.journal import Journal
 from hypersum.work.pieces import Pieces
 
 T = TypeVar("T")
 Handler = Callable[[Any], Awaitable[Any]]
 
-FILLING_S = 3600  # Since a day's last file.
 CALLS_AT_ONCE = 200  # Of a kind: two commits' worth. Each heartbeat waits for all that was staged before it.
 CALLS_A_TURN = 16  # A commit or a handshake takes several turns of the loop, so those must be short.
 
@@ -229,13 +229,14 @@ class Coordinator:
         admin_token: str,
         absent: str | None,
         new_migration: NewMigration,
+        read_part: PartReader,
     ) -> "Coordinator":
         """`absent` is the last coordinator, if that was another node."""
         lineage = (await commits.catalog.read(LINEAGE))[LINEAGE]
         journal = await Journal.attach(commits, lineage, storage.follower.signing.journal_authority)
         await settle_first_token(commits, first_digest(admin_token))
         term, index = await asyncio.gather(
-            Term.load(storage, commits, absent), DayIndex.load(commits, storage.part)
+            Term.load(storage, commits, absent), DayIndex.load(commits, read_part)
         )
         doubts = Doubts(term, await commits.catalog.read(DOUBT))
         decisions = Decisions(term, await commits.catalog.read(DECIDED))
