@@ -141,6 +141,17 @@ def test_a_node_greets_whom_it_will_call_and_in_a_close_only_for_the_round(clust
     assert greeted() == "fc"
 
 
+def test_a_lead_greets_its_team_once_in_each_close_and_on_several_connections(cluster, monkeypatch):
+    monkeypatch.setattr(greeting, "GATHERERS", 1)
+    greeter, seen = greeting.Greeter(cluster.nodes["d"]._storage, cluster.nodes["d"]), []
+    for is_closing in False, True, True, False, True:
+        cluster.nodes["d"]._follower.stands_back = is_closing
+        for member, connections in (due := greeter.due()).items():
+            asyncio.run(greeter.greet(member, connections))
+        seen.append({member.id: connections for member, connections in due.items()})
+    assert seen == [(team := {"e": 2, "f": 4}) | {"b": 1}, team, {}, {}, team]
+
+
 @pytest.mark.parametrize("is_cut", [False, True])
 def test_a_small_leaf_is_pushed_only_with_the_others_of_a_large_file(cluster, monkeypatch, is_cut):
     monkeypatch.setattr(pushing, "MIN_LEAF_BYTES", 2**17)

@@ -2,10 +2,13 @@
 
 import asyncio
 from collections import Counter
-from unittest.mock import patch
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
+from hypersum.control.rounds import runner
+from hypersum.node.sending import Copier
 from hypersum.node.storage import Storage
 from hypersum.periods import WHOLE_DAY
 from hypersum.protocol import api
@@ -28,8 +31,8 @@ async def before_a_close(packets):
     for file in files[:8]:
         await cluster.send(file)
     await cluster.publish(api.Publish, DAY)
-    runner = cluster.host(await cluster.coordinator()).node.election.coordinator.rounds.runner
-    assert len(runner._contents[DAY][1].periods[WHOLE_DAY].bands) > 1
+    rounds = cluster.host(await cluster.coordinator()).node.election.coordinator.rounds
+    assert len(rounds.runner._contents[DAY][1].periods[WHOLE_DAY].bands) > 1
     for file in files[8:]:
         await cluster.send(file)
     asyncio.get_running_loop().thread_delay_s = lambda: (
@@ -103,6 +106,36 @@ def test_owners_have_their_orders_before_the_gatherers_are_done(fault):
             kinds = [step[0] for step in steps]
             assert kinds == sorted(kinds, reverse=True) and kinds[0] == "owner"
             assert len(set(steps)) == kinds.count("owner") + 1
+
+    simulate(scenario(), 0)
+
+
+def test_the_first_sign_off_has_the_copies_shown_once():
+    async def scenario():
+        cluster = await before_a_close(packets=2)
+        for tap in "never", (taps := [file.tap for file in cluster.files[:2]])[0], taps[1]:
+            await cluster.ask(api.SetTap(tap, True))
+        with patch.object(runner, "require_whole", show := AsyncMock()):
+            for tap in taps:
+                await cluster.ask(api.SignOff(day=DAY, tap=tap))
+                await asyncio.sleep(0.3)
+        assert show.call_count == 1
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize(
+    ("is_closing", "others_s", "holders"), [(1, 0.01, "abd"), (0, 0.01, "abc"), (1, 0.4, "abc")]
+)
+def test_a_last_copy_that_lags_far_behind_is_also_made_elsewhere(is_closing, others_s, holders):
+    async def put(member):
+        return await asyncio.sleep(0.7 if member.id == "c" else others_s, True)
+
+    async def scenario():
+        slots = {name: api.Member(name, name, name, 1, machine=name) for name in "abcd"}
+        copier = Copier(SimpleNamespace(doubts=lambda _: False), lambda: is_closing)
+        done = await copier.spread("blob", bytes(2**20), slots, count=3, zone_limit=1, shortcut=put)
+        assert "".join(done) == holders
 
     simulate(scenario(), 0)
 

@@ -7,6 +7,7 @@ journal/warm-rounds.md has the figures.
 import asyncio
 import random
 from collections import Counter
+from collections.abc import Iterator
 from contextlib import suppress
 from functools import reduce
 from operator import or_
@@ -23,6 +24,7 @@ from hypersum.work.site import all_of
 TURN_S = 2.0
 EACH_TURN = 6  # When the bands change, all nodes have new peers at once.
 AGAIN_S = 120.0, 240.0  # Idle connections last for 300.
+AT_ONCE = 8  # In a close.
 ANSWER_S = 3.0
 
 
@@ -32,6 +34,7 @@ class Greeter:
     def __init__(self, storage: Storage, pushing: Pushing) -> None:
         self._storage, self._follower, self._pushing = storage, storage.follower, pushing
         self._due_s: dict[str, float] = {}  # By endpoint.
+        self._was_closing = False
 
     def _of_round(self, day: str) -> Counter[Member]:
         """Count the calls that this node may have under way to each other in a round."""
@@ -50,6 +53,9 @@ class Greeter:
         peers = reduce(or_, map(self._of_round, pushing.days), Counter[Member]())
         pushed = [member for day in pushing.days for *_, member in pushing.targets(day)]
         kept = {member.endpoint for member in (*peers, *pushed) if member.id not in self._follower.down}
+        if is_closing and not self._was_closing:  # A table's step now stands still, with its calls open.
+            kept -= {member.endpoint for member, calls in peers.items() if calls > 1}
+        self._was_closing = is_closing
         self._due_s = {endpoint: at_s for endpoint, at_s in self._due_s.items() if endpoint in kept}
         due = [
             member
@@ -71,6 +77,10 @@ class Greeter:
     async def run(self) -> None:
         while True:
             await asyncio.sleep(TURN_S)
-            for member, connections in self.due().items():
-                if not self._storage.precedence.is_held:  # Or else that round has begun.
-                    await self.greet(member, connections)
+            waiting = iter(self.due().items())
+            await all_of(self._greet_each(waiting) for _ in range(AT_ONCE if self._was_closing else 1))
+
+    async def _greet_each(self, waiting: Iterator[tuple[Member, int]]) -> None:
+        for member, connections in waiting:
+            if not self._storage.precedence.is_held:  # Or else that round has begun.
+                await self.greet(member, connections)

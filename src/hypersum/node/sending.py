@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from dataclasses import dataclass
+from math import inf
 from time import monotonic
 
 import xxhash
@@ -15,6 +16,7 @@ from hypersum.store.payload import CHUNK_BYTES, trailer
 
 STALL_S = 1.0
 HURRIED_STALL_S = 0.25  # Of a small blob in a close. It takes one request, so another copy costs little.
+LAST_COPY_S = 0.12  # Of any blob in a close, once all its other copies are made. That shows who is slow.
 MAX_STALL_S = 6.0
 FORGET_STALL_S = 15.0
 TICK_S = 0.1
@@ -91,7 +93,7 @@ class Copier:
         Returns fewer if the slots run out.
         """
         done, running, unused = set[str](), dict[asyncio.Future[None], _Attempt](), dict(slots)
-        lags_s = monotonic() + LAGGING_S
+        lags_s, last_s = (began_s := monotonic()) + LAGGING_S, inf
 
         def expected() -> list[str]:
             return [*done, *(attempt.slot for attempt in running.values() if not attempt.replaced)]
@@ -108,6 +110,7 @@ class Copier:
                 for attempt in running.values():
                     has_gone = self._peers.doubts(attempt.target.address) and not attempt.was_doubted
                     attempt.replaced |= has_gone or attempt.blocked_s < stalled_s
+                    attempt.replaced |= len(running) == 1 and monotonic() >= last_s
                     if monotonic() > lags_s:
                         self._lagged_s[attempt.target.id] = monotonic()
                 for slot in list(unused):
@@ -117,13 +120,16 @@ class Copier:
                         running[asyncio.ensure_future(self._put(attempt, blob, data, shortcut))] = attempt
                 if not running:
                     break
-                await asyncio.wait(running, timeout=TICK_S, return_when=asyncio.FIRST_COMPLETED)
+                wait_s = min(TICK_S, left_s) if (left_s := last_s - monotonic()) > 0 else TICK_S
+                await asyncio.wait(running, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
                 for future in [future for future in running if future.done()]:
                     slot = running.pop(future).slot
                     if not isinstance(future.exception(), Unavailable):
                         future.result()
                         if len(done) < count and fits(slot, done):
                             done.add(slot)
+                            if len(done) == count - 1 > 1 and self._is_closing():
+                                last_s = began_s + max(LAST_COPY_S, 2 * (monotonic() - began_s))
         finally:
             for future in running:
                 future.cancel()

@@ -12,12 +12,13 @@ from hypersum.node.vouching import ask_holders
 from hypersum.plan.stored import Ref, Stripe
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import HasBlobs, Inventory, ShowCopies
-from hypersum.protocol.placement import Layout
+from hypersum.protocol.placement import COPIES, Layout
 from hypersum.store.blobs import Blobs
 from hypersum.store.payload import TRAILER_BYTES
 from hypersum.work.pages import read_tiles
 
-PATIENCE_S = 0.1  # Then the other holders are asked too.
+PATIENCE_S = 0.15  # Then the other holders are asked too, and after as long again the rest of their groups.
+LINGER_S = 2.0  # To cancel a call closes its connection, which the next showing would have to open again.
 
 
 class Unreadable(Unavailable):
@@ -53,13 +54,11 @@ async def require_copies(
                     if copies == 1 or (len(seen[blob]) >= copies and is_enough(seen[blob])):
                         del wanted[blob]
 
-    def first_holders(ref: Ref) -> list[Member]:
-        return layout.candidates(ref, follower.down | follower.quiet)[:copies]
-
     try:
-        for holders, patience_s in (first_holders, PATIENCE_S), (lambda r: layout.candidates(r, ()), None):
+        for most, patience_s in (copies, PATIENCE_S), (max(copies, COPIES), PATIENCE_S), (None, None):
             for ref in list({ref.holders: ref for ref in wanted.values()}.values()):
-                new = [member for member in holders(ref) if member.id not in asked]
+                holders = layout.candidates(ref, follower.down | follower.quiet)[:most]
+                new = [member for member in holders if member.id not in asked]
                 asked.update(member.id for member in new)
                 running.update(asyncio.ensure_future(ask(member)) for member in new)
             with suppress(TimeoutError):
@@ -68,7 +67,7 @@ async def require_copies(
                         _, running = await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
     finally:
         for task in running:
-            task.cancel()
+            asyncio.get_running_loop().call_later(LINGER_S, task.cancel)
     if wanted:
         more = f" and {len(wanted) - 1} more" if len(wanted) > 1 else ""
         amount = "no copy" if copies == 1 else f"fewer than {copies} copies" + " in two zones" * layout.zoned

@@ -202,6 +202,13 @@ class Runner:
     def _fresh_since_s(self) -> float:
         return max(monotonic() - SHOWN_S, self._term.disturbed_s)
 
+    async def rehearse(self, name: str) -> None:
+        """Show a day's copies as its close begins. That proves nothing later, but opens the connections."""
+        if len(self._state.layout.ring) > self._state.settings.fan_in and not self._state.halted:
+            with suppress(Exception):  # Its round meets the same, and reports it.
+                async with asyncio.timeout(2 * SHOWN_S):
+                    await self.require_copies(self._index.day(name))
+
     async def _show(self, running: Running) -> None:
         day = running.day
         may_publish = running.awaited or running.is_early or day.publication

@@ -72,6 +72,7 @@ class Rounds:
         self._failed_s = self._ended_s = self._answered_s = -inf
         self._due_s: dict[str, float] = {}  # When each day's next background round may start.
         self._signed_s: dict[str, float] = {}  # Of each day's latest sign-off, while that counts.
+        self._first_signed = ""  # A day whose close has just begun.
         self._standing_back = StandingBack()
         term.hold, term.leases.on_large = self._hold, self.stirred.set
 
@@ -170,6 +171,8 @@ class Rounds:
     def on_sign_off(self, day: str) -> None:
         recent = {name: at_s for name, at_s in self._signed_s.items() if at_s > monotonic() - CLOSING_S}
         self._signed_s = recent | {day: monotonic()}
+        if not recent:
+            self._first_signed = day
         self.stirred.set()
         self.wake.set()
 
@@ -200,6 +203,8 @@ class Rounds:
             while True:
                 self.wake.clear()
                 self.runner.backlog.watch()
+                if signed := self._first_signed:
+                    self._first_signed, _ = "", group.create_task(self.runner.rehearse(signed))
                 names = () if self._state.halted else dict.fromkeys((*self._index.open_days, *self._failures))
                 self._asked.intersection_update(self._index.open_days)
                 days = list(map(self._index.day, names))
