@@ -4,6 +4,7 @@ import asyncio
 import json
 from concurrent.futures import ThreadPoolExecutor
 from itertools import count, pairwise
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
@@ -194,9 +195,10 @@ def test_a_node_passes_on_one_call_for_the_readers_that_ask_it_the_same(tmp_path
         await site.found("aaa")
         host = (await site.coordinator()).host
         routes, ask = Routes(host.node), host.node.follower.ask
+        request = SimpleNamespace(path="", get=lambda _: True)  # Its connection stays open.
         with patch.object(host.node.follower, "ask", side_effect=ask) as passed_on:
             replies = await asyncio.gather(
-                *(host.process.spawn(routes._ask(api.ListDays())) for _ in range(200))
+                *(host.process.spawn(routes._ask_in_convoy(request, api.ListDays())) for _ in range(200))
             )
         assert [call.args for call in passed_on.call_args_list].count((api.ListDays(),)) == 1
         assert [json.loads(reply.body) for reply in replies] == [[]] * 200
