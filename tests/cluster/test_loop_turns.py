@@ -38,6 +38,26 @@ def test_a_long_loop_lets_others_run_after_so_many_items_or_so_long(turns_an_ite
     assert max(map(len, runs)) == most and len(rests) == 1000 // pacing.STRIDE
 
 
+def test_a_baton_has_one_holder_and_nobody_overtakes_those_who_wait():
+    async def scenario():
+        baton, order = pacing.Baton(), []
+
+        async def hold(name, times):
+            for _ in range(times):
+                async with baton:
+                    order.append(name)
+                    await asyncio.sleep(0)
+                    assert order[-1] == name
+
+        tasks = [asyncio.create_task(hold(*pair)) for pair in (("a", 2), ("gone", 1), ("b", 2), ("c", 1))]
+        await asyncio.sleep(0)
+        tasks.pop(1).cancel()
+        await asyncio.gather(*tasks)
+        assert order == [*"abcab"]
+
+    asyncio.run(scenario())
+
+
 @pytest.mark.parametrize(
     ("before", "after", "is_news"),
     [

@@ -7,14 +7,15 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.control.restore import startup
-from hypersum.control.uploads.offers import Offers
+from hypersum.control.state.machine import State
+from hypersum.control.uploads.offers import OFFERS_A_TURN, Offers
 from hypersum.errors import Unavailable
 from hypersum.node import recounting
 from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.receipt import VOID, Recount
 from hypersum.protocol import api
-from hypersum.protocol.messages import Admit, AskAll
+from hypersum.protocol.messages import Admit, AskAll, Join
 from hypersum.store.blob_names import new_owner
 from hypersum.store.commits import Commits
 from hypersum.store.journal import Journal
@@ -47,6 +48,60 @@ def test_a_crowd_has_at_most_two_hundred_offers_before_the_next_heartbeat(calls)
         with patch.object(Offers, "_admit", record), patch.object(Commits, "_commit", commit_slowly):
             await asyncio.gather(*(host.process.spawn(answer(crowd)) for crowd in crowds))
         assert len(peaks) == 1000 and max(peaks) <= 200
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("is_held_up", [False, True])
+def test_many_calls_of_one_offer_share_the_turns_of_the_loop(is_held_up):
+    """A busy coordinator has ten turns in a second, or a hundred."""
+
+    async def scenario():
+        cluster, decided = await started(), []
+        host = cluster.host(await cluster.coordinator())
+        coordinator, turn = host.node.election.coordinator, 0
+
+        async def record(own, call):
+            async with own.index._deciding:
+                for _ in range(20 * (is_held_up and not decided)):  # As by a long judgement.
+                    await asyncio.sleep(0)
+                decided.append(turn)
+            return Verdict()
+
+        async def crowd():
+            nonlocal turn
+            offer = records.encode(Admit("0", Offer(VOID.segment)))
+            calls = [coordinator._answer_all(AskAll(Admit.__name__, (offer,))) for _ in range(160)]
+            answering = asyncio.gather(*calls)
+            while not answering.done():
+                turn += 1
+                await asyncio.sleep(0)
+
+        with patch.object(Offers, "_admit", record):
+            await host.process.spawn(crowd())
+        assert len(decided) == 160 and decided[-1] - decided[0] <= 160 // OFFERS_A_TURN
+        assert is_held_up or max(map(decided.count, decided)) == OFFERS_A_TURN
+
+    simulate(scenario(), 0)
+
+
+def test_thousands_that_join_at_once_are_taken_in_a_few_to_a_turn():
+    async def scenario():
+        cluster, joined, turn = await started(), [], 0
+        host = cluster.host(await cluster.coordinator())
+        heartbeats, model = host.node.election.coordinator.heartbeats, cluster.members[-1]
+
+        async def crowd():
+            nonlocal turn
+            new = (api.Member(f"new{n}", f"new{n}:1", model.zone, 1) for n in range(100))
+            joining = asyncio.gather(*(heartbeats.join(Join(member, True)) for member in new))
+            while not joining.done():
+                turn += 1
+                await asyncio.sleep(0)
+
+        with patch.object(State, "_on_join", lambda *_: joined.append(turn) or ()):
+            await host.process.spawn(crowd())
+        assert len(joined) == 100 and max(map(joined.count, joined)) <= 4
 
     simulate(scenario(), 0)
 

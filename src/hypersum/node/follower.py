@@ -6,7 +6,7 @@ import random
 import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from functools import partial
+from functools import lru_cache, partial
 from heapq import nsmallest
 from pathlib import Path
 from time import monotonic
@@ -54,6 +54,13 @@ def first_digest(admin_token: str) -> bytes:
     """Take `ClusterConfig.admin_token` in either form."""
     is_digest = admin_token.startswith(DIGEST)
     return bytes.fromhex(admin_token.removeprefix(DIGEST)) if is_digest else token_digest(admin_token)
+
+
+@lru_cache(maxsize=1)
+def _prompt_workers(layout: Layout) -> list[str]:
+    """While heartbeats are late, every node asks each second."""
+    workers = (member for member in layout.members.values() if member.state == "in" and not member.control)
+    return nsmallest(PROMPT_NODES, (member.id for member in workers))
 
 
 class Follower:
@@ -272,7 +279,8 @@ class Follower:
             self.asked_last = self.down | self.quiet | slow
             # A dead node's address may have gone to its replacement.
             quiet &= self.quiet
-            up = {m.address for m in view.members if m.id not in self.down and m.id not in quiet}
+            others = view.members if self.down or quiet else ()
+            up = {m.address for m in others if m.id not in self.down and m.id not in quiet}
             self.peers.down, self.peers.quiet = (
                 frozenset(self.layout.members[node].address for node in nodes) - up
                 for nodes in (self.down, quiet)
@@ -357,9 +365,8 @@ class Follower:
 
     def _crowd(self) -> int:
         """A few workers never hold back, so that a catalog which has been emptied soon hears of its past."""
-        workers = (m.id for m in self.view.members if m.state == "in" and not m.control) if self.view else ()
         size = self.cluster_size()
-        if size <= PROMPT_NODES or self.me.id in nsmallest(PROMPT_NODES, workers):
+        if size <= PROMPT_NODES or (self.view and self.me.id in _prompt_workers(self.layout)):
             return min(size, PROMPT_NODES)
         # A coordinator whose heartbeats have been slow has time for as many times fewer joins.
         return round(size * max(1, self._gaps.patience_s(monotonic())))

@@ -354,10 +354,11 @@ class Storage:
         Nodes that are `unable` to write count as absent.
         """
         absent = self.follower.down | unable
-        up = [member for member in layout.ring if member.id not in absent]
+        up = (member.zone for member in layout.ring if member.id not in absent)
+        first = list(islice(up, max(1, layout.copies)))  # Mostly they settle it, however long the ring is.
         strict = (folder == JOURNAL or unable) and len(layout.ring) > TINY_CLUSTER
-        count = layout.copies if strict else max(1, min(layout.copies, len(up)))
-        one_zone = all(member.zone == up[0].zone for member in up)
+        count = layout.copies if strict else max(1, len(first))
+        one_zone = not layout.zoned or all(zone == first[0] for zone in chain(first, up))
         return count, count if one_zone else layout.zone_limit(layout.copies, striped=False)
 
     def _could_be_off(self, nodes: Set[str]) -> bool:

@@ -36,7 +36,7 @@ from hypersum.store import equals, layout, retractions, undecodable
 from hypersum.store.catalog import MAX_COMMIT_BYTES
 from hypersum.store.commits import FULL_BYTES, Commits
 from hypersum.store.kept import Capture, KeptCaptures, captures_of
-from hypersum.store.pacing import STINT_S, Stints, paced
+from hypersum.store.pacing import STINT_S, Baton, Stints, paced
 
 PartReader = Callable[[Part], Awaitable[bytes]]
 
@@ -89,7 +89,7 @@ class DayIndex:
         self._superseded: dict[str, list[tuple[float, list[Capture]]]] = {}
         self._kept: dict[str, KeptCaptures] = {}  # Of the loaded days that an audit has read.
         self._loading: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._deciding = asyncio.Lock()  # On an offer.
+        self._deciding = Baton()  # On an offer.
         self.reshared = Counter[str]()  # The rounds of each day that have changed what its receipts add.
 
     @classmethod

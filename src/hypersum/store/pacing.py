@@ -28,6 +28,45 @@ async def paced(
             until_s = monotonic() + TURN_S
 
 
+class Turns:
+    """Lets about so much begin in one turn of the loop, however many tasks share it."""
+
+    def __init__(self, most: int) -> None:
+        self._most, self._taken = most, 0
+
+    async def take(self, count: int) -> None:
+        while self._taken >= self._most:
+            await asyncio.sleep(0)
+        if not self._taken:
+            asyncio.get_running_loop().call_soon(setattr, self, "_taken", 0)
+        self._taken += count
+
+
+class Baton:
+    """A lock that all who wait for it may have in one turn of the loop, if none keeps it over an `await`.
+
+    Once an `asyncio.Lock` has a queue, it passes only one task in each turn, and the queue may never end.
+    """
+
+    def __init__(self) -> None:
+        self._free, self._waiting = asyncio.Event(), 0
+        self._free.set()
+
+    async def __aenter__(self) -> None:
+        if self._waiting and self._free.is_set():
+            await asyncio.sleep(0)  # Those have been woken, and come first.
+        self._waiting += 1
+        try:
+            while not self._free.is_set():
+                await self._free.wait()
+        finally:
+            self._waiting -= 1
+        self._free.clear()
+
+    async def __aexit__(self, *_: object) -> None:
+        self._free.set()
+
+
 class Stints:
     """Holds one kind of work to about half of the loop's time, however many tasks have some to do."""
 

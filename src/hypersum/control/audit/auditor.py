@@ -216,7 +216,7 @@ class Auditor:
         unlisted |= self._reader.unread_matrices | ({CAPTURES} if self._reader.unread_ledgers else set())
         stocks = await self._survey(nodes if kept or unlisted else (), None)
         audit = Audit(layout, stocks, failing, self._redundancy.next_matrix(), self._room(names))
-        blobs = {blob for one in kept for blob in one.blobs}
+        blobs = {blob async for one in paced(kept, self._rest_s) for blob in one.blobs}
         async for node in paced(stocks, self._rest_s, 1):
             audit.take_stock(node, blobs)
         async for one in paced(kept, self._rest_s):

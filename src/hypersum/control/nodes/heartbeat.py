@@ -34,6 +34,7 @@ from hypersum.protocol.messages import Heartbeat, HeartbeatTeam, Join, Refusal, 
 from hypersum.protocol.placement import Layout
 from hypersum.protocol.view import Grant
 from hypersum.store.journal import Journal
+from hypersum.store.pacing import Turns
 from hypersum.store.waiting import wait_at_most, wait_awake
 from hypersum.work.site import shielded
 
@@ -47,6 +48,7 @@ REPORTS_A_BEAT = 200  # Of those that haven't changed, so many are passed on in 
 RELAY_S = ECHO_S + 0.3
 TEAM_PATIENCE_S = 4.0
 SETTLE_S = 5.0
+JOINS_A_TURN = 4  # Thousands may come at once, and a coordinator that stands still is deposed.
 KNOCK_S = 10.0  # For so long after its join, a node that has been given up on gets heartbeats.
 SECOND_RELAY_EVERY = 10  # Beats, for a team that has long been mostly silent.
 # In a backlog the coordinator takes only so many batches of each kind of call, and makes so many commits.
@@ -108,6 +110,7 @@ class Heartbeats:
         self._failed_relays: set[str] = set()  # The last call to each ended without an answer.
         self._overdue: set[asyncio.Task[TeamEchoes]] = set()  # Calls to relays that a beat went on without.
         self._hurry, self._ended = asyncio.Event(), asyncio.Condition()
+        self._joining = Turns(JOINS_A_TURN)
         term.handle(events.Joined(Join(term.follower.me, restarted=False)))
 
     async def fresh(self) -> None:
@@ -329,6 +332,7 @@ class Heartbeats:
         No other folder takes a known disk's place unasked, since that disk may only be unmounted.
         Nor does a folder count as a disk while another of its service has the same file system.
         """
+        await self._joining.take(1)
         state, member = self._state, call.member
         before = state.members.get(member.id)
         if before and before.address != member.address and await self._answers(member.id):
@@ -363,11 +367,13 @@ class Heartbeats:
         if not (state.is_trusted and state.founded):
             return None
 
-        async def has_run(node: str) -> bool:
+        def was_heard(node: str) -> bool:
             """Since the asker began, and so beside it."""
             _, echoed_s = self._echoed.get(node, (0, -inf))
-            heard_s = max(echoed_s - ECHO_S, self._knocked_s.get(node, -inf))
-            return heard_s >= began_s or await self._answers(node)
+            return echoed_s - ECHO_S >= began_s or self._knocked_s.get(node, -inf) >= began_s
+
+        async def has_run(node: str) -> bool:
+            return was_heard(node) or await self._answers(node)
 
         member, title = call.member, call.title
         for old in hidden_by(member, title, claimed):
@@ -375,7 +381,8 @@ class Heartbeats:
             holder = holder_of(old, state.members.values()) if title.has_served else None
             if not (holder and await has_run(holder.id)):
                 return old
-        unrelated = () if claimed else may_hide(member, title, state.members.values())
+        unheard = (old for old in state.members.values() if not was_heard(old.id))
+        unrelated = () if claimed else may_hide(member, title, unheard)
         for old in sorted(unrelated, key=since_s, reverse=True):
             if not await has_run(old.id):
                 return old

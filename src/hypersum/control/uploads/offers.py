@@ -23,7 +23,7 @@ from hypersum.protocol.witness import Witness
 from hypersum.store.blob_names import epoch_of
 from hypersum.store.index import DayIndex
 from hypersum.store.journal import Journal
-from hypersum.store.pacing import Stints
+from hypersum.store.pacing import Stints, Turns
 
 OFFERS_A_TURN = 16  # A commit or a handshake takes several turns of the loop, so those must be short.
 
@@ -82,7 +82,7 @@ class Offers:
         self.term, self.state, self.index, self.journal = term, term.state, index, journal
         self._taps, self._imports, self._on_acks = taps, imports, on_acks
         self._require_open, self._require_packets = require_open, require_packets
-        self._offering = asyncio.Lock()  # One batch goes on in each turn of the loop.
+        self._turns, self._catching_up = Turns(OFFERS_A_TURN), asyncio.Lock()
         self._judging = Stints()
 
     async def admit_one(self, call: Admit) -> Admitted:
@@ -98,8 +98,10 @@ class Offers:
         found, commits = list[_Decided](), self.term.commits
         for at, body in enumerate(bodies):
             if at % OFFERS_A_TURN == 0:
-                async with self._offering:
-                    await (commits.flush() if commits.is_behind else asyncio.sleep(0))
+                await self._turns.take(min(OFFERS_A_TURN, len(bodies) - at))
+                if commits.is_behind:
+                    async with self._catching_up:
+                        await (commits.flush() if commits.is_behind else asyncio.sleep(0))
             try:
                 await self._require_open(call := records.decode(body, kind))
                 found.append(await (self._admit(call) if isinstance(call, Admit) else self._take(call)))
