@@ -184,6 +184,14 @@ def test_a_coordinator_that_stands_still_keeps_its_place_for_longer_in_a_backlog
     simulate(scenario(), 0)
 
 
+def test_a_lease_says_that_the_cluster_is_roomy_while_it_has_twenty_nodes_for_each_upload():
+    async def scenario():
+        site = await Site().start("abc" * 15)
+        assert [(await site.lease(site.workers[0])).is_roomy for _ in range(3)] == [True, True, False]
+
+    simulate(scenario(), 0)
+
+
 @pytest.mark.parametrize("backlog", [False, True])
 def test_recipes_are_made_ahead_only_outside_a_backlog(backlog):
     stopped = []

@@ -60,8 +60,9 @@ class PieceJob:
             is_lent = self._loan.enter_context(loans.of(prepared_bytes(self.kept.size)))
             hurries = is_lent and not (is_backlog or self._compacts)
             ahead = asyncio.ensure_future(self._work_ahead(loads=is_lent, decodes=hurries))
-            steps: list[Any] = [ahead, self._count(ahead), self._pass_on(next_node, hurries=hurries)]
-            steps += [self._read_back(ahead)] if arrived else []
+            passing = asyncio.ensure_future(self._pass_on(next_node, hurries=hurries))
+            steps: list[Any] = [ahead, self._count(ahead), passing]
+            steps += [self._read_back(ahead, passing)] if arrived else []
             _, (carry, piece), passed, *_ = await all_of(steps)
         digests = carry_digest(carry), carry_digest(None if self._last else self._made.result())
         return Counted(self.kept.checksum, *digests, piece), passed
@@ -84,9 +85,9 @@ class PieceJob:
             self._decoded.set_result(made)
         return content
 
-    async def _read_back(self, ahead: Awaitable[Ahead]) -> None:
+    async def _read_back(self, *urgent: asyncio.Future[Any]) -> None:
         """Every count shows that the disk has its piece, even one that doesn't need it from there."""
-        await ahead
+        await asyncio.wait(urgent)
         await asyncio.to_thread(self._load)
 
     def _on_decoder(self, half: bytes) -> None:

@@ -48,8 +48,7 @@ class Delegation:
         """Whether the sender holds the file up, and a node would be done with this parity before it."""
         if not run.may_delegate or any(shard.bound for shard in run.parity):
             return False
-        are_idle = self.is_roomy or link.idle_share > (FAR_IDLE_SHARE if link.is_far else IDLE_SHARE)
-        if not (self._is_core_busy or are_idle):
+        if not (self._is_core_busy or link.idle_share > (FAR_IDLE_SHARE if link.is_far else IDLE_SHARE)):
             return False
         # The node gets the stripe's bytes only after the shards that are ahead of it.
         gone = sum(size if offset < run.offset else moved for offset, size, moved in moving)

@@ -83,7 +83,7 @@ class Slots:
         self._term.leases.renew(upload, request)
         # One missed heartbeat is enough where the sender has missed the node too.
         down = state.down | (state.quiet & request.doubted) if request.wary else ()
-        is_roomy = len(state.layout.ring) >= ROOMY_NODES * max(len(state.listed_taps), len(self._term.leases))
+        is_roomy = len(state.layout.ring) >= ROOMY_NODES * max(len(state.taps), len(self._term.leases))
         return Lease(upload, placements, frozenset(down), absent_zones=self._absent_zones, is_roomy=is_roomy)
 
     def _place_runs(self, request: OpenUpload) -> tuple[tuple[Placement, ...], ...]:
