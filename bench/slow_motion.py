@@ -30,6 +30,7 @@ from hypersum.generate.traffic import FILE_PACKETS, Late, Traffic, late_files
 
 DAY, PERIOD_US = "2026-01-05", 12_000
 NODE_SPEEDS, TAP_SPEEDS = (1, 0.8, 1, 0.5, 0.9, 0.7, 0.8), (0.5, 1, 0.8, 0.7)
+WEIGHT = 2**16  # So that a machine gets its share whatever else runs on its core.
 SENT_NS, RECEIVED_NS = 2.3, 4.5  # With these a file costs what it did on separate machines.
 
 
@@ -48,6 +49,7 @@ class Machine:
     def __init__(self, group, share, core):
         self.group, self.share, self.core = group, share, core
         (group / "cpu.cfs_period_us").write_text(str(PERIOD_US))
+        (group / "cpu.shares").write_text(str(WEIGHT))
 
     def take(self, pid):
         (self.group / "cgroup.procs").write_text(str(pid))

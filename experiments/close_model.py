@@ -17,7 +17,7 @@ from math import inf
 from statistics import mean, median
 
 from hypersum.client.net import link
-from hypersum.client.upload import machine, node_choice, parity_choice
+from hypersum.client.upload import laggards, machine, node_choice, parity_choice
 from hypersum.client.upload.machine import Put, Spreading
 from hypersum.control.uploads.stripe_placement import ROOMY_NODES
 from hypersum.protocol import cutting
@@ -25,14 +25,15 @@ from hypersum.protocol import uploads as calls
 
 STEP_S, RUNS, SIZE, TAPS, NODES = 0.006, 8, 247_800_000, 40, 214
 SPEEDS = 1.2, 0.9, 1.1, 0.6, 1, 0.8, 1
-TAP_SPEEDS = (0.66, 0.78, 0.8, 0.85, *[0.95] * 6, 1.05, 1.1, 1.2, 1.2)
-START_S, COMMIT_S, CALL_S, BACKGROUND = 0.25, 0.08, 0.0015, 0.06
+TAP_SPEEDS = (0.75, 0.85, 0.85, 0.9, *[1] * 6, 1.05, 1.1, 1.2, 1.2)
+START_S, COMMIT_S, CALL_S, BACKGROUND = 0.36, 0.15, 0.0015, 0.06
 # CPU ns a byte, at speed 1.
-PIECE, PARITY, SEND, RECEIVE, FETCH = 4.4, 5.4, 4.0, 7.5, 9.0
-PREPARE, DECODE, WALK, SORT, COPY = 2.0, 1.5, 1.3, 1.8, 0.35
+PIECE, PARITY, SEND, RECEIVE, FETCH = 6.3, 6.8, 4.5, 9.0, 11.0
+PREPARE, DECODE, WALK, SORT, COPY = 3.0, 2.0, 2.2, 3.5, 0.5
+MAKERS_GIVE_WAY, IDLE_MAKERS, PARITY_MOST = 0, False, 3
 CARRY_BYTES, BUFFER_BYTES = 1.36e6, 3e6
 TWO_CHAINS, SORTS_GIVE_WAY, AS_PLANNED, STEPS_APART, CHOICES, OWED = True, False, False, True, 8, 0
-SHARDS_GIVE_WAY, PARITY_STEPS = True, 0
+SHARDS_GIVE_WAY, PARITY_STEPS, PREPARES_EARLY = True, 0, True
 HELPERS, PIECES_PLANNED, FIRST_MOST, PARITY_WORK = 2, False, 3, 1
 
 
@@ -40,7 +41,7 @@ class Machine:
     def __init__(self, name, speed, zone=""):
         self.name, self.speed, self.zone = name, speed, zone
         self.tasks, self.moving, self.asking, self.claimed_s = [], 0, [], 0
-        self.walking = self.sorting = self.working = self.owed = self.busy_s = 0
+        self.receiving = self.walking = self.sorting = self.working = self.owed = self.busy_s = 0
 
     def run(self):
         """Threads share the core evenly. A tap's shards take it in their order."""
@@ -114,6 +115,10 @@ def transfer(source, target, size, out_ns, in_ns, limit=lambda: 1, rank=()):
     return out, taken
 
 
+def unless_it_has_a_piece(task, limit):
+    return task.share() if task.on.receiving or (task.on.working and MAKERS_GIVE_WAY > 1) else limit()
+
+
 class World:
     def __init__(self, seed):
         self.rng, self.now_s, self.others = random.Random(seed), 0, []
@@ -169,7 +174,7 @@ class World:
             median(busy),
             max(busy),
             sent,
-            *map(last.ended_s.get, "pqc"),
+            *(median(tap.ended_s[stage] for tap in self.taps) for stage in "pqc"),
             last.machine.speed,
         )
 
@@ -226,16 +231,16 @@ class Tap:
 
     def put(self, job, node):
         size = job.head.size
-        out, taken = transfer(
-            self.machine, node, size, PARITY if job.deferred else PIECE, RECEIVE, rank=job.rank
-        )
+        costs = (PARITY, RECEIVE) if job.deferred else (PIECE, RECEIVE + PREPARE * PREPARES_EARLY)
+        out, taken = transfer(self.machine, node, size, *costs, rank=job.rank)
         self.stored[job.head.first_piece, job.head.index] = taken.share
 
         def note():
             self.sender.moved[job] = int(out.share() * size)
 
         try:
-            yield from counted(node, "moving", doing(out, taken, each=note))
+            steps = counted(node, "receiving", doing(out, taken, each=note), not job.deferred)
+            yield from counted(node, "moving", steps)
         finally:
             self.sent += out.share() * size
         self.ended_s["q" if job.deferred else "p"] = self.world.now_s
@@ -249,7 +254,7 @@ class Tap:
                 load = node.moving + (node.owed if OWED else bool(node.working))
                 most = 3 if world.now_s > began_s + 0.04 else 1 if call.wait else FIRST_MOST
                 if not call.wait and FIRST_MOST > 1:
-                    if load < FIRST_MOST and len(node.asking) == 1:
+                    if load < (PARITY_MOST if call.for_parity else FIRST_MOST) and len(node.asking) == 1:
                         break
                 elif min(node.asking) == me and world.now_s >= node.claimed_s and load < most:
                     break
@@ -293,7 +298,10 @@ class Tap:
             yield from walk(size * WALK)
             yield from pass_on("rest", 0)
 
-        yield from doing(recipes := giving_way(Task(node, size * PREPARE)), unless=has("decoder"))
+        yield from doing(
+            recipes := giving_way(Task(node, size * PREPARE * (0.1 if PREPARES_EARLY else 1))),
+            unless=has("decoder"),
+        )
         yield from until(has("decoder"))
         decode_s = size * DECODE + recipes.cpu_s - recipes.done_s
         if TWO_CHAINS:
@@ -311,6 +319,8 @@ class Tap:
 
     def protect(self, call, node):
         nodes, size = self.world.nodes, call.pieces[0][1]
+        if IDLE_MAKERS and any(nodes[name].receiving or nodes[name].owed for name in call.nodes):
+            return ()
         if HELPERS:
             return (yield from self.protect_together(call, size))
         fetches = [
@@ -336,6 +346,10 @@ class Tap:
             for at, (name, _) in enumerate(call.pieces):
                 stored = self.stored.get((call.first_piece, at), lambda: 1)
                 fetches.append(transfer(nodes[name], helper, size / len(helpers), SEND, FETCH, stored))
+            for _, taken in fetches:
+                taken.weight = 0.5
+                if MAKERS_GIVE_WAY:
+                    taken.limit = partial(unless_it_has_a_piece, taken, taken.limit)
             summed = partial(lambda fetches: min(taken.share() for _, taken in fetches), fetches)
             keepers = (nodes[name] for name in call.nodes if name != helper.name)
             onward = [
@@ -356,7 +370,7 @@ class Tap:
 
 def close(variant, seed):
     for name, value in (pair.split("=") for pair in variant.split(",") if pair):
-        modules = sys.modules[__name__], machine, node_choice, parity_choice, link, cutting
+        modules = sys.modules[__name__], laggards, machine, node_choice, parity_choice, link, cutting
         setattr(
             next(one for one in modules if hasattr(one, name)),
             name,
