@@ -1,10 +1,10 @@
-"""A close's uploads on 214 workers, as a model in which each machine's threads share its one core.
+"""A close's uploads on 454 workers, as a model in which each machine's threads share its one core.
 
     python -m experiments.close_model [NAME=VALUE,NAME=VALUE ...]
 
-The senders are the product's. The nodes and the plan are copies of its rules, and the costs are those of
-`bench.slow_motion`. Each argument is one variant, which changes names of this module or of the sender's.
-journal/slow-taps-and-the-chain.md has the results.
+The senders are the product's. The nodes and the plan are copies of its rules, and the costs are fitted to a
+close on 459 machines. Each argument is one variant, which changes names of this module or of the sender's.
+journal/upload-at-full-size.md has the results.
 """
 
 import random
@@ -23,7 +23,7 @@ from hypersum.control.uploads.stripe_placement import ROOMY_NODES
 from hypersum.protocol import cutting
 from hypersum.protocol import uploads as calls
 
-STEP_S, RUNS, SIZE, TAPS, NODES = 0.006, 8, 247_800_000, 40, 214
+STEP_S, RUNS, SIZE, TAPS, NODES = 0.006, 8, 247_800_000, 40, 454
 SPEEDS = 1.2, 0.9, 1.1, 0.6, 1, 0.8, 1
 TAP_SPEEDS = (0.75, 0.85, 0.85, 0.9, *[1] * 6, 1.05, 1.1, 1.2, 1.2)
 START_S, COMMIT_S, CALL_S, BACKGROUND = 0.36, 0.15, 0.0015, 0.06
@@ -380,7 +380,7 @@ def close(variant, seed):
 
 
 if __name__ == "__main__":
-    print("slowest, quick taps', median; a node's busy time, most; sent; the last's pieces, parity, counts")
+    print("slowest, quick taps', median; a node's busy time, most; sent; the median's pieces, parity, counts")
     for variant in sys.argv[1:] or [""]:
         with ProcessPoolExecutor(4) as pool:
             rows = list(pool.map(close, [variant] * RUNS, range(RUNS)))

@@ -90,6 +90,7 @@ The testers, reviewers and developers that it names were language models.
 | [hand-over](hand-over.md) | A decoder's state passes from piece to piece, so one compressed file is counted on many machines, for 0.4 ms a cut in gzip and 10 ms in zstd |
 | [early-rounds](early-rounds.md) | A close's round starts with the last receipt, shows copies and lists receipts beside its leads, and gathers on twelve nodes of a team |
 | [slow-taps-and-the-chain](slow-taps-and-the-chain.md) | A planned node keeps its shard, a slow tap races a node for its parity, and carries form two chains. A close's slowest upload takes a fifth less in slow motion |
+| [upload-at-full-size](upload-at-full-size.md) | Two nodes share a stripe's parity, a piece is decoded while it arrives, and a shard that lags moves early. It has each stage of an upload on 459 machines and on 2,000 nodes |
 | [slow-nodes](slow-nodes.md) | Each node times its CPU, disk and link, and work goes round one that is far behind its peers. A close beside one takes 3 to 5 s and not 7 to 10 |
 | [stalling-offers](stalling-offers.md) | One offer deposed every coordinator in turn. Its judging now yields, and a deposed node bears with its successors |
 | [gone-or-starved](gone-or-starved.md) | A standby takes over at once from a coordinator that is gone, a slow one hands over in seconds, and no abandoned lease holds up a sign-off |
