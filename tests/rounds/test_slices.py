@@ -7,6 +7,7 @@ from hypersum.errors import NotFound, Unavailable
 from hypersum.node.slices import Slices
 from hypersum.plan.stored import Ref
 from hypersum.plan.task import Input, Order
+from hypersum.protocol.placement import Layout
 from hypersum.work.adding import perform_together
 
 
@@ -37,7 +38,7 @@ def read_all(refs, way=None):
     storage = SimpleNamespace(
         read_local=read_local, slice=read_alone, sources=lambda _: [storage], endpoint=""
     )
-    storage.follower = SimpleNamespace(peers=SimpleNamespace(call=call))
+    storage.follower = SimpleNamespace(peers=SimpleNamespace(call=call), layout=Layout((), ()))
     slices = Slices(storage)
     return asyncio.run(scenario()), sorted(calls)
 

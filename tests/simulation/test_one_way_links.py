@@ -8,13 +8,17 @@ import pytest
 
 from hypersum.client import health
 from hypersum.errors import HypersumError
+from hypersum.matrix.keys import FIRST, LAST
 from hypersum.node.relay import ask_each
+from hypersum.node.slices import Slices
 from hypersum.plan.bands import TEAM
+from hypersum.plan.stored import Ref
 from hypersum.protocol import api, uploads
 from hypersum.protocol.messages import ListFolders
 from hypersum.store.whole import WholeCatalog
 from tests.simulation.captures import draw_files
-from tests.simulation.loop import simulate
+from tests.simulation.loop import DAY, simulate
+from tests.support.cluster.readers import random_tile
 from tests.support.simulation.links import coordinators, links, started, until
 
 JUMBO_FRAME = 9000
@@ -192,5 +196,25 @@ def test_a_node_that_can_call_all_but_the_coordinator_goes_through_another_and_i
         cluster.dropped = set()
         await asyncio.sleep(10)
         assert not await reasons() and coordinators(cluster) == {first: coordinator}
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("count", [1, 2])
+def test_leaves_are_read_through_their_holders_relay_if_only_that_and_the_coordinator_reach_it(count):
+    async def scenario():
+        cluster = await started(TEAM + 5)
+        layout = cluster.host(cluster.members[0]).node.follower.layout
+        workers = {member.id: member for member in cluster.members if not member.control}
+        holder, reader = (workers[team[-1]] for team in layout.teams(workers))
+        blob, data = f"{DAY}/1-{'0' * 16}.a", random_tile(9)
+        await cluster.host(holder).process.spawn(cluster.host(holder).node.counting.save(blob, data))
+        cluster.dropped = links([reader], [holder])
+        slices, ref = Slices(cluster.host(reader).node.storage), Ref(blob, (holder.id,), 0, len(data))
+
+        async def read():
+            return await asyncio.gather(*(slices.read(ref, FIRST, LAST) for _ in range(count)))
+
+        assert await cluster.host(reader).process.spawn(read()) == [data] * count
 
     simulate(scenario(), 0)

@@ -2,16 +2,21 @@
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Awaitable
 from contextlib import suppress
 from functools import partial
+from typing import TypeVar
 
 from hypersum.errors import Corrupt, NotFound, Unavailable
 from hypersum.node.storage import SLOW_READ_S, Storage
-from hypersum.node.transport import first_answer
+from hypersum.node.transport import first_answer, peer_route
+from hypersum.plan import records
 from hypersum.plan.stored import Ref
-from hypersum.protocol.messages import Read, ReadAll
+from hypersum.protocol.api import Call, Member
+from hypersum.protocol.messages import PassOn, Read, ReadAll
 from hypersum.work.site import shielded
 
+T = TypeVar("T")
 READS_EACH = 2  # At once from one node. Each more needs a handshake, which costs more than a slice.
 Holders = tuple[str, ...]
 Found = dict[Read, bytes] | Unavailable
@@ -39,7 +44,27 @@ class Slices:
         if read in found:
             return found[read]
         async with self._turns[ref.holders]:
-            return await self._storage.slice(ref, lo, hi)
+            return await self._or_relayed(ref, read, self._storage.slice(ref, lo, hi))
+
+    async def _or_relayed(self, ref: Ref, call: Call[T], direct: Awaitable[T]) -> T:
+        """A leaf has one holder. If that answers heartbeats but not this node, its relay still reaches it."""
+        follower = self._storage.follower
+        try:
+            return await direct
+        except Unavailable:
+            holder = follower.layout.member(ref.holders[0]) if len(ref.holders) == 1 else None
+            if not (holder and (relay := self._relay_of(holder))):
+                raise
+        passed = PassOn(holder.endpoint, peer_route(type(call)), records.encode(call))
+        return records.decode(await follower.peers.call(relay.endpoint, passed), call.reply())
+
+    def _relay_of(self, holder: Member) -> Member | None:
+        follower, layout = self._storage.follower, self._storage.follower.layout
+        if not layout.has_relays or holder.id == follower.me.id or follower.peers.doubts(holder.address):
+            return None
+        passed_over = {holder.id, follower.me.id, *follower.asked_last}
+        mates = (layout.members[node] for node in layout.team_of(holder.id) if node not in passed_over)
+        return next((member for member in mates if not member.control), None)
 
     async def _ask_for_all(self, first: Read) -> Found:
         storage, ref = self._storage, first.ref
@@ -51,11 +76,12 @@ class Slices:
             finally:
                 del self._open[ref.holders]
             if len(reads) > 1:
-                ask = partial(storage.follower.peers.call, call=ReadAll(tuple(reads)))
+                ask = partial(storage.follower.peers.call, call=(call := ReadAll(tuple(reads))))
                 with suppress(NotFound, Corrupt):  # Single reads then find which it is.
                     async with self._turns[ref.holders]:
                         attempts = (partial(ask, member.endpoint) for member in storage.sources(ref))
-                        found = dict(zip(reads, await first_answer(attempts, SLOW_READ_S), strict=True))
+                        direct = first_answer(attempts, SLOW_READ_S)
+                        found = dict(zip(reads, await self._or_relayed(ref, call, direct), strict=True))
         except Unavailable as error:
             found = Unavailable(str(error))
         finally:
