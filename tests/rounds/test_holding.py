@@ -7,6 +7,8 @@ import pytest
 
 from hypersum.control.rounds import priority
 from hypersum.control.rounds.runner import Runner
+from hypersum.node.precedence import STUCK_S
+from hypersum.node.readiness import MOST_LOAD
 from hypersum.protocol.config import Settings
 from hypersum.protocol.uploads import AwaitReady, OpenUpload
 from tests.simulation.captures import file_of
@@ -76,5 +78,69 @@ def test_rounds_rest_for_a_backlogs_queues_but_not_for_those_of_the_close_after_
             term.leases.end(upload)
         await queue(term.leases.begin(large), 6)
         assert bool(cluster.judge.day(DAY).newest) == is_close
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize(("tiles", "is_large"), [(1, False), (priority.LARGE_TILES, True)])
+def test_a_node_takes_no_shard_amid_its_tasks_of_a_large_round_unless_they_are_stuck(tiles, is_large):
+    async def scenario():
+        file = file_of(0, start_s=0, packets=tiles * TILE_CELLS * len(ZONES))
+        await (cluster := Cluster([file], ZONES, Settings(tile_cells=TILE_CELLS))).start_all()
+        await asyncio.sleep(30)
+        hosts = list(map(cluster.host, cluster.members))
+
+        def held():
+            return [at for at, host in enumerate(hosts) if host.node._load() >= MOST_LOAD]
+
+        with patch.object(Runner, "run", lambda *_: asyncio.Event().wait()):
+            await cluster.send(file)
+            await asyncio.sleep(5)
+            assert held() == []
+            with hosts[4].node.storage.precedence.adding():
+                await asyncio.sleep(STUCK_S - 1)
+                assert held() == [4] * is_large
+                await asyncio.sleep(2)
+                assert held() == []
+
+    simulate(scenario(), 0)
+
+
+def test_a_close_s_shards_are_not_held_however_much_is_owed():
+    async def scenario():
+        file = file_of(
+            0, start_s=0, packets=priority.OWED_STEPS * priority.STEP_TILES * TILE_CELLS * len(ZONES)
+        )
+        await (cluster := Cluster([file], ZONES, Settings(tile_cells=TILE_CELLS))).start_all()
+        await asyncio.sleep(30)
+        leases = cluster.host(await cluster.coordinator()).node.election.coordinator.term.leases
+        nodes, large = [cluster.host(member).node for member in cluster.members], OpenUpload("tap", (4,))
+        with patch.object(Runner, "run", lambda *_: asyncio.Event().wait()):
+            await cluster.send(file)
+            await asyncio.sleep(5)
+            assert all(node._load() >= MOST_LOAD for node in nodes)
+            leases.renew(leases.begin(large), large)
+            await asyncio.sleep(0.3)
+            assert not any(node._load() for node in nodes)
+
+    simulate(scenario(), 0)
+
+
+def test_a_day_that_stays_behind_has_all_that_it_lacks_added_in_one_round():
+    async def scenario():
+        files, cutoffs = [file_of(number, start_s=number, packets=5) for number in range(5)], []
+        await (cluster := Cluster(files, "abc", Settings())).start_all()
+
+        async def run(runner, running, new_id, real=Runner.run):
+            await sent.wait()
+            await real(runner, running, new_id)
+            cutoffs.append(runner._index.day(DAY).included)
+
+        with patch.object(Runner, "run", run), patch.object(priority, "STEP_RECEIPTS", 1):
+            sent = asyncio.Event()
+            await asyncio.gather(*map(cluster.send, files))
+            sent.set()
+            await asyncio.sleep(15)
+        assert cutoffs == [1, 5]
 
     simulate(scenario(), 0)

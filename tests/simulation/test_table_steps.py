@@ -259,6 +259,28 @@ def test_a_step_that_has_begun_stands_still_for_a_close():
     simulate(scenario(), 0)
 
 
+def test_a_step_does_not_go_through_its_receipts_on_the_coordinator_during_a_close():
+    async def scenario():
+        cluster, fit = await filling(), Step._fit
+
+        def fit_as_a_close_begins(*given):
+            waits.return_value = True
+            fit(*given)
+
+        with (
+            patch.object(Follower, "table_waits", waits := PropertyMock(return_value=False)),
+            patch.object(Step, "_fit", fit_as_a_close_begins),
+            patch.object(Step, "_count", autospec=True, side_effect=Step._count) as counted,
+        ):
+            await asyncio.sleep(GATHER_S + 5)
+            assert waits.return_value and not counted.called
+            waits.return_value = False
+            await asyncio.sleep(3)
+        assert cluster.judge.day(DAY).newest.is_whole
+
+    simulate(scenario(), 0)
+
+
 async def wait_for_bytes(cluster):
     """Return how long a reader waits for those of the first receipt."""
     started_s = (clock := asyncio.get_running_loop().time)()

@@ -6,6 +6,8 @@ from contextlib import asynccontextmanager, contextmanager
 from math import inf
 from time import monotonic
 
+from hypersum.protocol.messages import Heartbeat, Hold
+
 PAUSE_S = 0.3  # A shorter gap is only a wait for the next level, or for other nodes' copies and reads.
 POLL_S = 0.02
 GIVE_WAY_S = 0.4  # At a time, so that shards and rounds move however many walks there are.
@@ -15,6 +17,7 @@ REQUEST_S = 0.005  # What a scan costs beside its computing, which is nothing if
 HOLD_S = 2.0  # Longer than a close's round.
 BETWEEN_LEVELS_S = 0.15
 LONGEST_ROUND_S = 4.0  # That compaction waits for at a time.
+STUCK_S = 10.0  # With no task begun or ended for so long, those that are left wait for another node.
 
 
 class Precedence:
@@ -22,7 +25,7 @@ class Precedence:
 
     def __init__(self) -> None:
         self._jobs = self._tasks = 0
-        self._added_s = -inf
+        self._added_s = self._begun_s = -inf
         self._worked_s = self._rest_until_s = -inf
         self._held_for, self._held_until_s = "", -inf
         self.walks: set[asyncio.Future[None]] = (
@@ -59,12 +62,19 @@ class Precedence:
     @contextmanager
     def adding(self) -> Iterator[None]:
         """Work on a round's tasks."""
-        self._tasks += 1
+        self._tasks, self._begun_s = self._tasks + 1, monotonic()
         try:
             with self.working():
                 yield
         finally:
             self._tasks, self._added_s = self._tasks - 1, monotonic()
+
+    def holds_shards(self, beat: Heartbeat) -> bool:
+        """Whether new ones wait for a backlog's round. A close's don't: it would wait for both in turn."""
+        if beat.stands_back or beat.hold is Hold.NONE:
+            return False
+        rested_s = monotonic() - max(self._begun_s, self._added_s)
+        return beat.hold is Hold.ALL or rested_s < (STUCK_S if self._tasks else BETWEEN_LEVELS_S)
 
     async def after_walks(self) -> None:
         if self.walks:

@@ -70,10 +70,11 @@ class Echo(Struct, frozen=True):
 
 
 class Hold(IntEnum):
-    """Which new shards wait for a backlog's round. It counts as so much load: see `node/readiness.py`."""
+    """Which new shards wait for a backlog's round. See `Precedence.holds_shards`."""
 
     NONE = 0
-    ALL = 3
+    WHILE_ADDING = 1  # Those for a node that has tasks of it.
+    ALL = 2
 
 
 class Heartbeat(Signed[Echo], frozen=True):

@@ -5,6 +5,7 @@ The table follows the links, in commits of its own, so nothing here can hold a p
 piece is read again only if they are lost or spent, or if an earlier release took it.
 """
 
+import asyncio
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
@@ -71,6 +72,7 @@ class Step:
     standing_in: Callable[
         [Sequence[tuple[Recount, Piece]], Sequence[WholeBatch]], AbstractContextManager[object]
     ] = lambda *_: nullcontext()
+    give_way: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)  # Between receipts.
     on_lost: Callable[[Ref], None] = lambda _: None  # Of a leaf.
     holders: set[tuple[str, ...]] = field(default_factory=set)  # Those of each blob that it has made.
     recounted: int = 0  # The pieces that it has read again.
@@ -148,7 +150,9 @@ class Step:
 
     async def _sources(self, places: Sequence[int]) -> list[_Source]:
         sources, start = list[_Source](), self.base.cutoff
-        async for at in paced(places, stride=RECEIPTS_A_TURN):
+        async for count, at in paced(enumerate(places), stride=RECEIPTS_A_TURN):
+            if not count % RECEIPTS_A_TURN:
+                await self.give_way()
             segment = (receipt := self._new[at]).segment
             for index, skip in segment.added_from(self.firsts.get(start + at, receipt.first)):
                 piece = segment.counted(index, skip) if start + at >= self.base.spent else None

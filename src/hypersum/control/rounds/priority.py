@@ -25,6 +25,7 @@ MOST_STEPS = 4  # In one round. Each round writes much of the day again, and wai
 LARGE_TILES = 2  # For each core. A round that adds as many packets as these have cells is no close's.
 OWED_STEPS = 2  # While a day lacks so many, such a round stops the uploads,
 STOPPED_S = 30.0  # but only for so long from its start, since it may be waiting for a node.
+HELD_S = 2 * STOPPED_S  # For so long it keeps them from the nodes that have its tasks.
 
 
 class Standing(IntEnum):
@@ -88,10 +89,12 @@ class Turns:
 def hold_of(lacked_tiles: float, lacks_tiles: float, age_s: float) -> Hold:
     """Return how uploads give way to a round, by what its day lacked for each core at its start, and now.
 
-    A hold leaves cores idle while the round waits for its slowest node, so it only bounds what is owed.
+    Beside uploads a task gets a sixth of its core, and a large round would take minutes. To hold all nodes
+    leaves cores idle while the round waits for its slowest, so that only bounds what is owed.
     """
-    owes_much = lacked_tiles >= LARGE_TILES and lacks_tiles >= OWED_STEPS * STEP_TILES
-    return Hold.ALL if owes_much and age_s < STOPPED_S else Hold.NONE
+    if lacked_tiles < LARGE_TILES or age_s >= HELD_S:
+        return Hold.NONE
+    return Hold.ALL if lacks_tiles >= OWED_STEPS * STEP_TILES and age_s < STOPPED_S else Hold.WHILE_ADDING
 
 
 def steps_in(receipts: float, packets: int, cores: int, tile_cells: int) -> float:

@@ -23,7 +23,7 @@ class Steps:
     def __init__(self, index: DayIndex) -> None:
         self._index = index
         self._halvings: dict[str, int] = {}  # In this term. A day's record has the next term's.
-        self.added: dict[str, int] = {}  # How many receipts each day's last round added, if it left some.
+        self.behind: set[str] = set()  # Days whose last round left receipts. Their next takes what it can.
 
     def shortened(self, name: str, step: Sequence[Receipt], short_packets: int) -> int:
         """Return how many receipts of a whole step to add. One of `short_packets` or fewer isn't noted."""
@@ -34,8 +34,8 @@ class Steps:
         self._index.put(replace(day, halvings=halvings + (count > 1)))
         return count
 
-    def on_end(self, name: str, added: int) -> None:
-        self.added[name] = added * (day := self._index.day(name)).is_behind
+    def on_end(self, name: str) -> None:
+        (self.behind.add if (day := self._index.day(name)).is_behind else self.behind.discard)(name)
         if day.halvings:
             halvings = self._halvings.get(name, 0) * day.is_behind
             self._index.put(replace(day, halvings=halvings))

@@ -324,7 +324,7 @@ class Runner:
             index.put(replace(index.day(name), first_close=close))
         if has_lost_table and (start := index.day(name).table_afresh):
             index.put(index.day(name).with_only(start))
-        self._steps.on_end(name, len(new.receipts))
+        self._steps.on_end(name)
         self._contents.pop(name, None)
         self._contents[name] = pointer.manifest, written
         if (
@@ -381,7 +381,7 @@ class Runner:
         # What stands in for a missing capture may come much later. A new number needn't wait for that.
         if not (afresh or running.salvage or base.left_out) and (day.is_outnumbered or not failure.missing):
             waiting = () if failure.missing else ledger.receipts[base.cutoff : day.receipts]
-            wanted = len(waiting) if day.awaited else 2 * self._steps.added.get(day.day, 0)
+            wanted = len(waiting) * (day.awaited or day.day in self._steps.behind)
             step = waiting[: step_of(waiting, cores, shape.tile_cells, wanted)]
             cutoff = base.cutoff + self._steps.shortened(day.day, step, cores * shape.tile_cells)
         if cutoff < day.receipts:

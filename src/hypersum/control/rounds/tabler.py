@@ -37,6 +37,7 @@ from hypersum.plan.manifest import Table
 from hypersum.plan.receipt import Receipt
 from hypersum.plan.restamping import outdated
 from hypersum.plan.stored import Ref
+from hypersum.protocol.messages import Hold
 from hypersum.store.index import DayIndex
 from hypersum.store.waiting import unless
 from hypersum.work.gathering import CapturesMissing
@@ -214,7 +215,7 @@ class Tabler:
         if monotonic() < self._wanted_until_s:
             sign_s = -inf
         else:
-            sign_s = monotonic() if self._term.hold() else rounds.sign_s
+            sign_s = monotonic() if self._term.hold() is Hold.ALL else rounds.sign_s
         return self._standing_back.holds(sign_s, is_awaited=rounds.closing)
 
     def _lag(self, day: Day) -> float:
@@ -290,6 +291,7 @@ class Tabler:
                 standing_in=lambda sources, batches: runner.standing_in(
                     round_id, StandIns(self._pieces, sums, sources, round_, Kind.TABLE, batches)
                 ),
+                give_way=term.storage.give_way,
                 on_lost=owed.leaves.on_lost,
             )
             table = await unless(lambda: _is_rebuilding(index.day(name)), "it is being rebuilt", step.run())
