@@ -160,7 +160,8 @@ def test_a_coordinator_that_stays_slow_leaves_its_work_to_a_standby_if_there_is_
     async def scenario():
         cluster, _ = await started()
         first = await cluster.coordinator()
-        set_probes(cluster, cluster.host(first).node, "cpu")
+        set_probes(cluster, None, "cpu")
+        cluster.host(first).node.probes.times_s = {"cpu": 4.1 * 0.025}  # Only just slow.
         await asyncio.sleep(NAMED_S - 1)
         assert await cluster.coordinator() == first
         await asyncio.sleep(10)
@@ -176,9 +177,9 @@ def test_a_coordinator_that_stays_slow_leaves_its_work_to_a_standby_if_there_is_
     simulate(scenario(), 0)
 
 
-@pytest.mark.parametrize("resource", ["link", "disk"])
+@pytest.mark.parametrize("resource", ["link", "disk", "cpu"])
 @pytest.mark.parametrize(("times", "is_replaced"), [(5, False), (20, True)])
-def test_the_slower_a_coordinators_link_or_disk_the_sooner_it_hands_over(resource, times, is_replaced):
+def test_the_slower_a_coordinator_is_the_sooner_it_hands_over(resource, times, is_replaced):
     async def scenario():
         cluster, _ = await started()
         first = await cluster.coordinator()

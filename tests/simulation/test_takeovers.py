@@ -10,6 +10,7 @@ from hypersum.capture.census import ONLY_PACKETS
 from hypersum.control import ready_lists
 from hypersum.control.election import GONE_STALE_S
 from hypersum.control.nodes.heartbeat import SLOW_HEARTBEAT_S
+from hypersum.control.state.slowness import PROBING_S
 from hypersum.etcd.absence import KNOCK_S
 from hypersum.node.ingest import Ingest
 from hypersum.node.recounting import NodePieces
@@ -169,6 +170,10 @@ def test_a_coordinator_that_commits_goes_only_if_its_machine_is_late_for_all(fau
             {first.id} - {m.id for m in coordinators(cluster)},
         )
         assert fault == "its link" or coordinators(cluster) == before
+        [state] = (coordinator.state for coordinator in coordinators(cluster).values())
+        await until(lambda: first.id not in state.down, 5)
+        assert set(state.slow) == relieved  # It has no probes, so nothing else says so.
+        await until(lambda: not state.slow, PROBING_S + 2)
 
     relieved = set()
     simulate(scenario(), 0)

@@ -30,6 +30,7 @@ class Pulse:
         # By such a term, its coordinator, if that must go even though it commits, as on a link that is full.
         # Its machine has failed two knocks in a row, and others who answer at once find it late too.
         self.unfit: dict[str, str] = {}
+        self.lagging: dict[str, str] = {}  # Likewise, if it answers late though its machine fails a knock.
         # Of etcd, from such a node. Or every commit would wait for it, and its own would always come first.
         self.take_lead_from: Callable[[str], Awaitable[None]] = lambda _: asyncio.sleep(0)
         self._follower, self._knock = follower, is_gone
@@ -53,7 +54,7 @@ class Pulse:
         while True:
             beat = self._follower.heartbeat
             if not beat or beat.coordinator == self._follower.me.address or await self._is_prompt(beat):
-                self.missed, self.unfit, self._verdicts = "", {}, {}
+                self.missed, self.unfit, self.lagging, self._verdicts = "", {}, {}, {}
             await asyncio.sleep(EVERY_S)
 
     async def _answers(self, address: str, call: Call[Any], within_s: float | None = None) -> bool:
@@ -73,6 +74,8 @@ class Pulse:
             while self._follower.term_id == beat.witness.term_id:
                 await self._examine(beat)
                 if asking.done():
+                    [(node, has_failed)] = self._verdicts.items()
+                    self.lagging |= {self.missed: node} if has_failed and asking.result() else {}
                     return False
                 await asyncio.wait([asking], timeout=EVERY_S)
             return True

@@ -17,6 +17,7 @@ FACTOR = 4  # Others would only wait for such a node.
 MOST_SHARE = 0.1  # Of the nodes that are up. The rest must have time for their work.
 CONFIRM_S = 2.0  # By then every node has probed again, so a load that has hit them all has raised the median.
 NAMED_S = 15.0  # A shorter spell needs no operator.
+PROBING_S = 10.0  # By then a node's probes have shown a slow link.
 
 
 class _Lag(NamedTuple):
@@ -26,11 +27,8 @@ class _Lag(NamedTuple):
 
 
 def _bearable_s(lag: _Lag) -> float:
-    """Return how long a coordinator may be so slow. Every answer waits for its link and its disk.
-
-    So the worse those are, the sooner it goes. A slow CPU costs only what the coordinator has to compute.
-    """
-    return NAMED_S if lag.resource == "cpu" else max(CONFIRM_S, NAMED_S * FACTOR / lag.factor)
+    """Return how long a coordinator may be so slow. Every answer waits for it, so the worse, the shorter."""
+    return max(CONFIRM_S, NAMED_S * FACTOR / lag.factor)
 
 
 class Slowness:
@@ -40,10 +38,15 @@ class Slowness:
         self.costly: set[str] = set()  # Too slow to coordinate: see `_bearable_s`.
         self.usual_s: dict[Resource, float] = {}  # The medians.
         self.inherited: Set[str] = frozenset()  # Slow in the last term, so one report confirms it.
+        self._presumed_s: dict[str, float] = {}  # Until when each is slow, whatever its probes say.
         self._times_s: dict[str, Mapping[Resource, float]] = {}
         self._judged_without: Set[str] | None = None  # The nodes then down. None if a time has changed since.
         self._is_busy = False
         self._behind: dict[str, _Lag] = {}  # The furthest comes first.
+
+    def presume_slow_link(self, node: str, steady_s: float) -> None:
+        """For the last coordinator, if it was replaced for that."""
+        self.slow[node], self._presumed_s[node] = "link", steady_s + PROBING_S
 
     def on_report(self, node: str, times_s: Mapping[Resource, float]) -> None:
         if times_s != self._times_s.get(node):
@@ -55,6 +58,7 @@ class Slowness:
             self._is_busy = is_busy
             self._judge(down, steady_s)
         slow, self.named = (self._behind_since(steady_s - for_s) for for_s in (CONFIRM_S, NAMED_S))
+        slow |= {n: "link" for n, until_s in self._presumed_s.items() if steady_s < until_s and n not in slow}
         for node in sorted(self.slow.keys() - slow.keys() - down):
             yield Log(INFO, f"node {node} is no longer slow")
         for node in sorted(slow.keys() - self.slow.keys()):
