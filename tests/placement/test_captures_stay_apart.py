@@ -8,11 +8,12 @@ import pytest
 
 from hypersum.control.audit.compare import Audit
 from hypersum.control.audit.room_estimates import would_make_room
+from hypersum.control.uploads.offers import Offers
 from hypersum.errors import Busy, DiskFull, HypersumError
 from hypersum.node.storage import Storage
 from hypersum.protocol import api
 from hypersum.protocol.config import Control
-from hypersum.protocol.messages import FoundCatalog, WantRoom
+from hypersum.protocol.messages import Admitted, FoundCatalog, WantRoom
 from hypersum.protocol.uploads import OpenUpload, PutFile
 from hypersum.tap.appends import Chain
 from hypersum.tap.disk.writers import Past
@@ -115,10 +116,16 @@ def test_a_receipt_is_on_three_machines_though_one_goes_just_before_its_batch_is
                 held.append({storage.follower.layout.member(slot).machine for slot in ref.holders})
             return ref
 
-        with patch.object(Storage, "save", saving):
-            sending = asyncio.ensure_future(site.send(capture(DAY, 0)))
-            await asyncio.sleep(30)
-        assert not sending.done() or min(map(len, held)) == 3
+        async def admitting(offers, *given, admit_all=Offers.admit_all):
+            """The acknowledgement counts as it leaves, since its node may be on the machine that goes."""
+            answers = await admit_all(offers, *given)
+            acks.extend(one for one in answers if isinstance(one, Admitted) and one.verdict.ack)
+            return answers
+
+        acks = []
+        with patch.object(Storage, "save", saving), patch.object(Offers, "admit_all", admitting):
+            await asyncio.wait([asyncio.ensure_future(site.send(capture(DAY, 0)))], timeout=30)
+        assert not acks or min(map(len, held)) == 3
 
     run(scenario, tmp_path, give_up_node_s=600)
 

@@ -11,6 +11,7 @@ from hypersum.errors import Unavailable
 from hypersum.node.captures import Captures
 from hypersum.node.sending import Copier
 from hypersum.node.storage import Storage
+from hypersum.node.transport import Peers
 from hypersum.protocol import api
 from hypersum.protocol.uploads import OpenUpload
 from hypersum.store.blob_names import new_owner
@@ -153,7 +154,8 @@ def test_a_copy_that_fails_is_not_made_beside_another():
             raise Unavailable("it is off")
         return True
 
-    copying = Copier(None).spread("blob", b"", slots, count=3, zone_limit=3, machine_limit=1, shortcut=put)
+    copier = Copier(Peers("", "", None, {}))
+    copying = copier.spread("blob", b"", slots, count=3, zone_limit=3, machine_limit=1, shortcut=put)
     assert asyncio.run(copying) == ["a1", "b1", "d1"]
 
 
