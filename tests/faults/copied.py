@@ -63,7 +63,7 @@ def sending(client, tap, path, data, appends):
 
 def is_provable(kind, order, taps, appends):
     """Whether the later of the two must be turned away. The first file is always sent as appends."""
-    if order == "last":  # An append is no merge, and isn't compared with another tap's files.
+    if order == "last":  # An append may have just a part of the file, or too little of another tap's.
         return appends == 1 or (kind in PARTS and taps[0] == taps[1])
     return order == "first" and kind == "merge" and taps[0] == taps[1]
 
