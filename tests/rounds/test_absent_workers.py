@@ -3,6 +3,7 @@
 import asyncio
 from functools import partial
 
+import pytest
 from msgspec.structs import replace
 
 from hypersum.matrix.keys import FIRST, LAST
@@ -11,6 +12,7 @@ from hypersum.plan.bands import Worker
 from hypersum.plan.cuts import Stretch
 from hypersum.plan.manifest import TileEntry
 from hypersum.plan.stored import Ref
+from hypersum.plan.task import Result
 from hypersum.plan.tree import Task
 from tests.rounds.memory import Day, Site
 
@@ -83,3 +85,13 @@ def test_tiles_are_still_added_to_by_their_owners_after_a_partial_was_lost():
     day.check()
     # The worker that lost it rests for a second, in which others may take its tiles.
     assert len({tile.owner for tile in day.tiles if tile.refs[-1].holders != (tile.owner,)}) <= len(lost) == 1
+
+
+@pytest.mark.parametrize(("ended", "again"), [(4, 0), (6, 2)])
+def test_a_closes_last_additions_are_attempted_again_sooner(ended, again):
+    plan = schedule.Schedule([Worker(str(n), 1) for n in range(8)])
+    tile, stretch = TileEntry(FIRST, LAST, Ref("day/tile", (), 0, 1), 1), Stretch(FIRST, LAST, 1)
+    plan.add([Task(n, 1, 0, stretch, (), (), (str(n),), (tile,), (1,), pinned=True) for n in range(8)])
+    for attempt in plan.start(0, ())[:ended]:
+        plan.on_result(attempt, Result((tile,)), 0.3)
+    assert len(plan.start(0.7, ())) == again

@@ -1,6 +1,7 @@
 """A pushed slice reaches the task that wants it, and stands in for nothing else."""
 
 import asyncio
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -13,6 +14,7 @@ from hypersum.plan.task import Input, Order
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import PushSlice, ReadAll, ReadPushed
 from hypersum.work.adding import perform_together
+from hypersum.work.band import lead
 from tests.rounds.memory import SHAPE, Day, Site, read
 from tests.simulation.loop import simulate
 
@@ -74,8 +76,8 @@ class Cluster:
         with self.nodes[node].site_for([Order("day", "1", lo, hi, inputs, 1, 1, final=False)]) as site:
             return await site.slice(ref, lo, hi)
 
-    def leaf(self, holder, packets=300):
-        leaf = self.day.leaf(packets, holder=holder)
+    def leaf(self, holder, packets=300, row=None):
+        leaf = self.day.leaf(packets, row=row, holder=holder)
         self.day.blobs[blob := f"captures/{leaf.ref.blob}"] = self.day.blobs[leaf.ref.blob]
         return replace(leaf, ref=replace(leaf.ref, blob=blob))
 
@@ -183,3 +185,23 @@ def test_anything_else_is_fetched(cluster, monkeypatch, fault):
 
     asyncio.run(scenario())
     assert cluster.fetched == [("a", "f")]
+
+
+@pytest.mark.parametrize("row", [9, 300, 3999])
+def test_tiles_without_samples_are_added_to_only_if_they_gain(cluster, monkeypatch, row):
+    """Nearly all of the close's cells are of one row, and a few that no sample shows lie anywhere."""
+    monkeypatch.setattr("tests.rounds.memory.lead", partial(lead, can_hold=True))
+    monkeypatch.setattr("hypersum.plan.bands.choose_helpers", lambda starts, *_: [()] * len(starts))
+    day, before, orders = cluster.day, cluster.day.tiles, []
+
+    async def send(worker, own):
+        orders.extend(own)
+        with (node := cluster.nodes[worker]).site_for(own) as site:
+            return await node.hold(own, await perform_together(site, own))
+
+    day.send = send
+    leaves = [cluster.leaf("a", 1200, row=1), cluster.leaf("b", 3, row=row), cluster.leaf("c", 3)]
+    assert not day.run(day.plan(leaves))
+    day.check()
+    assert any(order.held for order in orders)
+    assert 0 < len({tile.lo for order in orders for tile in order.old}) < len(before) / 2

@@ -138,14 +138,14 @@ class Pushing:
         return {}
 
     async def hold(self, orders: Sequence[Order], results: Sequence[Result]) -> list[Result]:
-        """Keep the partials that are to be held, and return the results without them."""
+        """Keep the partials that are to be held, and return the results with only their marks."""
 
         async def hold(order: Order, result: Result) -> Result:
             if not order.held or result.lost:
                 return result
             call = PushSlice(order.held, FIRST, LAST, result.data)
             await self._follower.peers.call(self._follower.me.address, call)
-            return Result()
+            return Result(marks=result.marks)
 
         return [await hold(*pair) for pair in zip(orders, results, strict=True)]
 

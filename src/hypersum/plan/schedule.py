@@ -31,6 +31,8 @@ SLOW_S_EACH = 6e-7  # nor before this for each unit of its weight, unless its wo
 # A pinned task that writes tiles gets longer, since what another worker makes lies in the wrong place for
 # later rounds. One that adds to tiles leaves them with their owner, whose index soon catches up.
 PINNED_SLOWNESS = 2.8  # Times SLOW_S.
+# A close's last tasks get this share of their limit, once so many others have ended for each of them.
+LAST_SLOWNESS, LAST_SHARE = 2 / 3, 3
 BACKGROUND_PATIENCE = 5  # Times its whole limit, if nobody waits.
 LOOK_S = 0.05  # Between looks at all attempts, since one for each result would cost tasks times tasks.
 MAX_ATTEMPTS_AT_ONCE = 3
@@ -92,6 +94,7 @@ class Schedule:
         self._blocked: list[Task] = []  # Waiting for a lost partial to be made again.
         self._running: dict[int, list[Attempt]] = defaultdict(list)
         self._took_s: dict[int, list[float]] = defaultdict(list)
+        self._unfinished: Counter[int] = Counter()  # Tasks, by level.
         self._failures: Counter[int] = Counter()
         self._progressed_s: dict[str, float] = {}
         self._rests_until_s: dict[str, float] = {}
@@ -128,6 +131,7 @@ class Schedule:
             worker = seated.setdefault(task.seat, worker) if task.seat else worker
             load[worker] += (task.stretch.weight + 1) / self._cores[worker]
             self.tasks[task.id] = task
+            self._unfinished[task.level] += 1
             self._queues[worker].append(task)
         for worker, queue in self._queues.items():
             kept = [task for task in queue if task.kept]
@@ -185,7 +189,9 @@ class Schedule:
                 result = _owned(result, task, attempt.worker)
             self.results[task.id], self._makers[task.id] = result, attempt.worker
             self._producers.update({tile.ref.blob: task.id for tile in result.tiles if not task.kept})
-            insort(self._took_s[task.level], now_s - attempt.started_s)
+            self._unfinished[task.level] -= 1
+            if result.tiles or task.period is None:  # Or else it had nothing to do.
+                insort(self._took_s[task.level], now_s - attempt.started_s)
             blocked, self._blocked = self._blocked, []
             for waiting in blocked:
                 self._unblock(waiting)
@@ -201,6 +207,7 @@ class Schedule:
             return
         if producer in self.results and any(t.ref == result.lost for t in self.results[producer].tiles):
             del self.results[producer]
+            self._unfinished[self.tasks[producer].level] += 1
             self._rests_until_s[self._makers[producer]] = now_s + REST_S
             self._requeue(self.tasks[producer])
         self._retry(task, Unavailable(f"the partial {result.lost.blob} keeps getting lost"))
@@ -283,7 +290,8 @@ class Schedule:
         usual_s = SLOW_FACTOR * took[len(took) // 2] if took else 4 * SLOW_S
         limit_s = max(usual_s, SLOW_S_EACH * max(task.stretch.weight, self._shares.get(task.id, 0)))
         if (task.kept or task.has_inputs_near) and self._patience == 1:
-            return max(limit_s, SLOW_S)
+            is_last = took and len(took) >= LAST_SHARE * self._unfinished[task.level]
+            return max(limit_s * (LAST_SLOWNESS if is_last else 1), SLOW_S)
         if task.pinned:
             return max(limit_s, PINNED_SLOWNESS * SLOW_S) * self._patience
         return max(limit_s, 2 * SLOW_S)

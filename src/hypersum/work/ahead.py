@@ -18,12 +18,12 @@ from msgspec.structs import replace
 from hypersum.capture.census import Kind
 from hypersum.errors import Unavailable
 from hypersum.plan.bands import Band
-from hypersum.plan.cuts import marks_within
+from hypersum.plan.cuts import Mark, marks_within
 from hypersum.plan.manifest import TileEntry
 from hypersum.plan.schedule import Attempt, Schedule
 from hypersum.plan.stored import Ref
 from hypersum.plan.task import HELD, Order, Result
-from hypersum.plan.tree import levels
+from hypersum.plan.tree import Task, levels
 
 Dispatch = Callable[[str, Order], Awaitable[Result]]
 LEAVING_S = 0.002  # The first level's calls leave before the second is planned.
@@ -41,6 +41,8 @@ class Ahead:
         self._band, self._dispatch = band, dispatch
         self._promised: dict[Attempt, Result] = {}
         self._sent: dict[tuple[str, int], tuple[Order, asyncio.Future[Result]]] = {}  # By worker and task.
+        # Where the blocks of the partials that have been made begin. None lies across an old tile's edge.
+        self._marks: dict[Ref, Sequence[Mark]] = {}
         self._calls: list[asyncio.Future[Result]] = []
         self._timer: asyncio.TimerHandle | None = None
 
@@ -64,7 +66,11 @@ class Ahead:
         next(tree := levels(band, schedule.results))
         schedule.results.update((attempt.task.id, result) for attempt, result in self._promised.items())
         schedule.add(next(tree, []))
-        for attempt in schedule.start(0, down):
+        attempts = schedule.start(0, down)
+        samples = sorted(mark for result in self._promised.values() for mark in result.marks)
+        # Those that have only a scanner's old row may be hundreds, and will probably gain nothing.
+        gaining = {one.worker for one in attempts if not self._is_idle(one.task, [samples])}
+        for attempt in (one for one in attempts if one.worker in gaining):
             order = attempt.task.order(band, schedule.results)
             self._calls.append(call := asyncio.ensure_future(self._dispatch(attempt.worker, order)))
             call.add_done_callback(lambda done: done.cancelled() or done.exception())  # Nobody may await it.
@@ -73,7 +79,10 @@ class Ahead:
     async def dispatch(self, attempt: Attempt, order: Order) -> Result:
         if promise := self._promised.get(attempt):
             held = replace(order, cuts=self._band.cuts_within(order.lo, order.hi), held=promise.tiles[0].ref)
-            return result if (result := await self._dispatch(attempt.worker, held)).lost else promise
+            if (result := await self._dispatch(attempt.worker, held)).lost:
+                return result
+            self._marks[promise.tiles[0].ref] = result.marks
+            return promise
         if self._timer and attempt.task.level > 1:
             self._timer.cancel()
         sent, call = self._sent.pop((attempt.worker, attempt.task.id), (None, None))
@@ -83,7 +92,17 @@ class Ahead:
             with suppress(*[Unavailable] * had_ended):
                 if not (result := await call).lost or not had_ended:
                     return result
+        marks = [self._marks[one.ref] for one in order.inputs if one.ref in self._marks]
+        if marks and len(marks) == len(order.inputs) and self._is_idle(attempt.task, marks):
+            return Result()
         return await self._dispatch(attempt.worker, order)
+
+    def _is_idle(self, task: Task, marks: Sequence[Sequence[Mark]]) -> bool:
+        """Whether it has none of these marks, and merges nothing. The page then keeps its tiles' outlines."""
+        known = None if task.period is None else self._band.known.get(task.period)
+        is_kept = bool(task.kept) and task.kept == tuple(len(tile.refs) for tile in task.old)
+        is_marked = any(marks_within(own, task.stretch.lo, task.stretch.hi) for own in marks)
+        return bool(known and known.outlines) and is_kept and not is_marked
 
     def close(self) -> None:
         if self._timer:
