@@ -235,6 +235,7 @@ def test_only_a_rebuilds_copies_pass_over_a_node_that_lags_and_only_for_a_while(
             await asyncio.sleep(0.8 * (attempt.target.id == usual[1]))
             await put(attempt, *rest)
 
+        asyncio.get_running_loop().thread_delay_s = lambda: 0.003  # A stall would make the lag a second.
         usual = await cluster.on(host, holders("a"))
         writer.storage.copier._put = lagging_put
         assert await cluster.on(host, holders("b")) == usual
@@ -245,19 +246,23 @@ def test_only_a_rebuilds_copies_pass_over_a_node_that_lags_and_only_for_a_while(
     simulate(scenario(), 0)
 
 
-@pytest.mark.parametrize(("size", "is_replaced"), [(1, True), (CHUNK_BYTES + 1, False)])
-def test_in_a_close_a_small_blob_does_without_a_node_that_lags(size, is_replaced):
+@pytest.mark.parametrize(
+    ("size", "lagging", "is_replaced"),
+    [(1, {2}, True), (1, {1, 2}, True), (CHUNK_BYTES + 1, {2}, True), (CHUNK_BYTES + 1, {1, 2}, False)],
+)
+def test_in_a_close_a_small_blob_or_a_last_copy_does_without_a_node_that_lags(size, lagging, is_replaced):
     async def scenario():
         cluster, writer = await started()
         host, put, tried = cluster.host(cluster.members[4]), writer.storage.copier._put, []
 
         async def lagging_put(attempt, *rest):
             tried.append(attempt.slot)
-            await asyncio.sleep(0.8 * (len(tried) == 2))
+            await asyncio.sleep(0.8 * (len(tried) in lagging))
             await put(attempt, *rest)
 
         writer.storage.copier._put = lagging_put
         writer.storage.precedence.hold_for("a round")
+        asyncio.get_running_loop().thread_delay_s = lambda: 0.003
         saved = await cluster.on(host, writer.storage.save(f"{DAY}/1-a.tile", bytes(size), durable=True))
         assert (tried[1] not in saved.holders) == is_replaced
         assert writer.follower.layout.is_safe([*map(writer.follower.layout.member, saved.holders)])
