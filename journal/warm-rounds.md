@@ -39,8 +39,6 @@ On 45 local nodes, showings made 45 to 73 of a close's 70 to 82 new connections,
 **The schedule doesn't know that orders are sent ahead.** We first meant to have it take promised results for real ones, and treat a broken promise as a lost partial. But a task reports one lost input at a time, so twelve slow gatherers would have been made again in turn, and failed the round.
 As built, an attempt takes over a call that has the very same order, and any other is sent afresh. So every fault takes the path that it took before.
 
-MEASURED
-
 ## What it costs
 
 - **Connections stay open all day:** about 60 for a worker among 2,000, 170 more into a gatherer, and 160 for a lead. Each is greeted about every three minutes. A lead greets its team again in each close.
