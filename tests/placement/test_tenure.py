@@ -107,7 +107,7 @@ def test_a_replaced_disk_waits_though_it_was_formatted_with_its_successor(tmp_pa
         await reboot(site, machine)
         assert not await waiting(site)
 
-    with patch("hypersum.server.node.place_of", lambda _: "all alike"):
+    with patch("tests.placement.site.place_of", lambda _: "all alike"):
         run(scenario, tmp_path)
 
 
@@ -154,7 +154,7 @@ def test_nor_does_an_image_of_the_whole_device(tmp_path):
         await reboot(site, machine := await site_with("a copy", site))
         await assert_takes_nothing(site, machine)
 
-    with patch("hypersum.server.node.place_of", lambda _: "all alike"):
+    with patch("tests.placement.site.place_of", lambda _: "all alike"):
         run(scenario, tmp_path)
 
 
