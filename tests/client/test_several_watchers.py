@@ -115,25 +115,25 @@ def test_another_watchers_missing_disk_holds_the_day(one, monkeypatch, is_runnin
         assert signs_off(one) == mounted[0]
 
 
-@pytest.mark.parametrize("has_sibling", [False, True])
-def test_a_container_with_a_new_spool_succeeds_only_one_stopped_watcher(
-    one, tmp_path, monkeypatch, has_sibling
+@pytest.mark.parametrize("is_told", ["at its start", "later"])
+def test_a_container_with_a_new_spool_succeeds_a_stopped_watcher_only_on_the_operators_word(
+    one, tmp_path, monkeypatch, is_told
 ):
-    def make_again(name):
-        one.folder.rename(tmp_path / f"before-{name}")
-        one.folder.mkdir()
-        monkeypatch.setattr(state, "host_digest", lambda: name)
-        return Watcher(Sender(one, on_note=one.notes.append), [one.folder], clock=lambda: one.now_s)
-
     one.other.close()
     shutil.rmtree(one.second)
     state.withdraw(one.other.cluster, one.other.presence.watcher)
-    if has_sibling:
-        with closing(make_again("sibling")) as sibling:
-            sibling.scan()
     one.watcher.close()
-    with closing(make_again("new")) as one.watcher:
-        assert signs_off(one) != has_sibling
+    one.folder.rename(tmp_path / "before")
+    one.folder.mkdir()
+    monkeypatch.setattr(state, "host_digest", lambda: "new")
+    if is_told == "at its start":
+        take_over(Sender(one), [one.folder])
+    sender = Sender(one, on_note=one.notes.append)
+    with closing(Watcher(sender, [one.folder], clock=lambda: one.now_s)) as one.watcher:
+        if is_told == "later":
+            assert not signs_off(one) and "--take-over" in one.notes[-1]
+            take_over(Sender(one), [one.folder])
+        assert signs_off(one)
 
 
 @pytest.mark.parametrize("lasts", ["state", "kernel", "neither"])
@@ -151,12 +151,14 @@ def signer_of(watcher):
     return Reports(watcher, "")._of("east").signer
 
 
-def container(tmp_path, monkeypatch, name):
+def container(tmp_path, monkeypatch, name, *, takes_over=True):
     """Return a watcher of a new volume, which is always at the same path."""
     if (folder := tmp_path / "east").exists():
         folder.rename(tmp_path / f"before-{name}")
     folder.mkdir()
     monkeypatch.setattr(state, "host_digest", lambda: name)
+    if takes_over:
+        take_over(Sender(NotingCluster(), "east"), [folder])
     return closing(Watcher(Sender(NotingCluster(), "east"), [folder]))
 
 
@@ -187,10 +189,9 @@ def test_a_watcher_takes_the_place_of_one_that_had_an_inner_folder(tmp_path, mon
     assert len(signers) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="M1101: it looks like the first, made again")
 def test_a_second_containers_first_start_ends_no_hold_of_the_first(tmp_path, monkeypatch):
     for name in "first", "second":
-        with container(tmp_path, monkeypatch, name) as watcher:
+        with container(tmp_path, monkeypatch, name, takes_over=False) as watcher:
             watcher.scan()
             unseen = Fellows(watcher.book("east"), watcher.presence).unseen(MONDAY)
     assert unseen

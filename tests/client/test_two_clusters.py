@@ -1,7 +1,11 @@
 """Watchers that feed two clusters from one spool never remove each other's unsent files."""
 
 import errno
+import fcntl
+import os
 import shutil
+import struct
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -9,6 +13,7 @@ from msgspec.structs import replace
 
 from hypersum.store import durable
 from hypersum.tap import posts, state
+from hypersum.tap.disk.byte_locks import Board
 from hypersum.tap.disk.listing import POSTS
 from hypersum.tap.run import take_over
 from hypersum.tap.sender import Sender
@@ -290,16 +295,128 @@ def test_a_watcher_of_another_folder_at_the_same_path_ends_no_claim(sites, tmp_p
     assert len(sites.rotate(3)) == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W1112: the two share no place to write to")
-@pytest.mark.usefixtures("unposted")
-def test_files_stay_for_a_watcher_with_a_read_only_mount_and_another_state_folder(sites, apart):
-    apart()
+@pytest.fixture
+def reading(sites, tmp_path, monkeypatch):
+    """Return a function that runs a watcher with its own state folder and a read-only mount. It stays on."""
+
+    def refuse(*_):
+        raise OSError(errno.EROFS, "Read-only file system")
+
+    def run(*, stops=False, **options):
+        with monkeypatch.context() as patch:
+            patch.setenv("XDG_STATE_HOME", str(tmp_path / "other-state"))
+            for name in "_make_board", "_publish":
+                patch.setattr(posts, name, refuse)
+            others, sites.watchers = sites.watchers, own
+            own or sites.start(sites.second, "second.toml", **options)
+            sites.rotate(0)
+            sites.watchers = others
+            return own.pop("second.toml").close() if stops else own["second.toml"]
+
+    own = {}
+    yield run
+    own and own["second.toml"].close()
+
+
+@pytest.mark.parametrize("has_room", [True, False])
+def test_files_stay_for_a_watcher_with_a_read_only_mount_and_another_state_folder(
+    sites, reading, monkeypatch, has_room
+):
+    def refuse(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    reading()
+    has_room or monkeypatch.setattr(posts, "_publish", refuse)
+    take_over(Sender(sites), [sites.folder])  # It leaves a running one alone.
     assert len(sites.rotate(3)) == 3
+    assert not send(Sender(sites), [sites.folder], remove_sent=True).failures and len(sites.names()) == 3
+    reading()
+    assert sites.rotate(2) == ["4.pcap", "5.pcap"] and len(dict(sites.second.sent)) == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W1106: its claim is only in the folder above")
-def test_a_claim_with_a_named_tap_is_seen_from_a_container_that_has_only_an_inner_folder(sites, apart):
+@pytest.mark.parametrize("ending", ["it returns", "--take-over"])
+def test_a_read_only_watchers_claim_outlasts_it_once_any_other_has_seen_it(sites, reading, ending):
+    sites.watchers.pop("first.toml").close()
+    reading()
+    sites.start(sites, "first.toml")
+    sites.watchers.pop("first.toml").close()
+    reading(stops=True)
+    sites.start(sites, "first.toml", remove_sent=True)
+    assert len(sites.rotate(3)) == 3 and "It has stopped" in sites.notes[-1]
+    reading() if ending == "it returns" else take_over(Sender(sites), [sites.folder])
+    assert sites.rotate(0) == ["3.pcap"]
+
+
+def test_files_stay_for_the_archive_of_a_read_only_watcher(sites, reading):
+    watcher = reading(until_archived=True)
+    sites.rotate(3)
+    reading()
+    assert len(sites.rotate(0)) == 3
+    watcher.archived["east"] = {file.key for file in watcher.book("east").here.values()}
+    reading()
+    assert sites.rotate(0) == ["3.pcap"]
+
+
+def test_another_programs_lock_on_the_folder_proves_nothing(sites, reading):
+    reading()
+    sites.rotate(1)
+    reading(stops=True)
+    with closing(Board(sites.folder)) as board:
+        fcntl.fcntl(board._descriptor, fcntl.F_OFD_SETLK, struct.pack("hhqqi4x", fcntl.F_RDLCK, 0, 0, 0, 0))
+        assert len(sites.rotate(2)) == 3 and "another program has locked it" in sites.notes[-1]
+
+
+@pytest.mark.parametrize("has_attributes", [True, False])
+@pytest.mark.parametrize("ending", ["it returns", "--take-over"])
+def test_a_claim_with_a_named_tap_is_seen_from_a_container_that_has_only_an_inner_folder(
+    sites, apart, monkeypatch, ending, has_attributes
+):
+    def refuse(*_):
+        raise OSError(errno.ENOTSUP, "Operation not supported")
+
+    def run_above():
+        apart(sites.folder.parent, tap="east")
+        shutil.rmtree(sites.folder.parent / POSTS)
+
+    has_attributes or monkeypatch.setattr(os, "setxattr", refuse)
+    sites.watchers.pop("first.toml").close()
     shutil.rmtree(sites.folder / POSTS)
-    apart(sites.folder.parent, tap="east")
-    shutil.rmtree(sites.folder.parent / POSTS)
-    assert len(sites.rotate(3)) == 3
+    run_above()
+    sites.rotate(3)
+    assert not send(Sender(sites), [sites.folder], remove_sent=True).failures and len(sites.names()) == 3
+    monkeypatch.setattr(posts, "STOPPED_S", 0)
+    run_above() if ending == "it returns" else take_over(Sender(sites), [sites.folder])
+    assert not send(Sender(sites), [sites.folder], remove_sent=True).failures and not sites.names()
+
+
+def test_a_marked_folder_stays_empty(sites, apart):
+    (dated := sites.folder / "2027-01-04").mkdir()
+    try:
+        os.setxattr(dated, "user.trial", b"")
+    except OSError:
+        pytest.skip("this file system has no attributes")
+    sites.watchers.pop("first.toml").close()
+    apart(tap="east")
+    (dated / "a.pcap").write_bytes(capture_at(MONDAY, 0))
+    assert not send(Sender(sites, "east"), [sites.folder], remove_sent=True).failures
+    assert [path.name for path in dated.iterdir()] == ["a.pcap"]
+
+
+def test_another_users_claim_is_ended_for_this_user_and_until_it_is_renewed(sites, apart, monkeypatch):
+    def refuse(path, **_):
+        if path.suffix == ".claim":
+            raise PermissionError(errno.EPERM, "Operation not permitted")
+
+    apart()
+    with monkeypatch.context() as patch:
+        patch.setattr(posts, "STOPPED_S", 0)
+        patch.setattr(Path, "unlink", refuse)
+        take_over(Sender(sites), [sites.folder])
+    assert sites.rotate(3) == ["3.pcap"]
+    with monkeypatch.context() as patch:
+        (ending,) = (sites.folder / POSTS).glob("*.ended-*")
+        patch.setattr(os, "geteuid", lambda: 4321)
+        shutil.copy(ending, ending.with_suffix(".ended-4321"))  # Somebody else's word in its name.
+        assert len(sites.rotate(1)) == 2
+    apart()
+    assert sites.rotate(2) == ["5.pcap", "6.pcap"]

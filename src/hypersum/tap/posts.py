@@ -2,37 +2,50 @@
 
 A watched folder has a hidden one, in which any user may post:
 
-C-U.claim    The `Post` of the user U for the cluster C. It claims all below the watched folder
-C-U.sent     Which of those files C has. It is filled only once somebody has `asked`
-asked        Empty
-name         A random name, by which a cluster knows the folder
+C-U.claim          The `Post` of the user U for the cluster C. It claims all below the watched folder
+C-U.sent           Which of those files C has. It is filled only once somebody has `asked`
+C-U.claim.ended-V  The time of a claim that the user V has ended, but may not remove. It binds only V
+K-locked.claim     A `Post` that another watcher has made for a cluster whose name begins with K
+asked              Empty
+name               A random name, by which a cluster knows the folder
 
 A list of sent files is a series of digests, each of which is true by itself. So it is written in place, which
 needs no room on a full disk. No file is kept open, since that would keep the disk from being unmounted.
+
+A watcher that can't write there shows its claim and its digests as locks on the folder. Whoever sees those
+and can write posts the claim for it, so that it stands while that watcher is stopped.
+A folder below is *marked* with the `Post` in an extended attribute, for a container that sees nothing above
+it. Unlike a hidden folder, that takes no room, and lets an emptied folder be removed.
 """
 
+import errno
 import os
 import stat
 import time
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
-from xxhash import xxh3_64_digest
+from xxhash import xxh3_64_digest, xxh3_64_intdigest
 
 from hypersum import paths
-from hypersum.errors import HypersumError
 from hypersum.store import durable
+from hypersum.tap.disk.byte_locks import NUMBERS, Board
 from hypersum.tap.disk.facts import digest_of
 from hypersum.tap.disk.listing import POSTS
 from hypersum.tap.disk.mounts import identity_of
+from hypersum.tap.disk.room import NO_ROOM
 from hypersum.tap.file import File
 
 TOUCH_S = 10  # A running watcher renews its claim's time so often.
 STOPPED_S = 60
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _DIGEST_BYTES, _SPARE_BYTES = 8, 4096
+KEY_DIGITS = 14  # So much of a cluster's name fits into a lock.
+_CLAIMS_FROM = NUMBERS // 2  # Lower numbers are proofs.
+_ATTRIBUTE, _MARK, _LOCKED = "user.hypersum.", ".mark", "-locked.claim"
+_UNWRITABLE = errno.EROFS, errno.EACCES, errno.EPERM, *NO_ROOM
 
 
 class Post(msgspec.Struct, frozen=True):
@@ -50,20 +63,80 @@ def proof_of(file: File, *, is_archived: bool = False) -> bytes:
     return xxh3_64_digest(b"%d %d %d %d %d %s" % (*file.stamp, is_archived, os.fsencode(file.path.name)))
 
 
-def posted_in(folder: Path) -> Iterator[tuple[Path, Post]]:
-    """Yield the claims in one folder. Raises OSError if any can't be read."""
+def key_of(cluster: str) -> str:
+    """Return what all kinds of claim know a cluster by."""
+    return cluster[:KEY_DIGITS]
+
+
+def _claim_number(post: Post) -> int:
+    return _CLAIMS_FROM + 2 * int(key_of(post.cluster), 16) + post.until_archived
+
+
+def _proof_number(cluster: str, proof: bytes) -> int:
+    return xxh3_64_intdigest(key_of(cluster).encode() + proof) % _CLAIMS_FROM
+
+
+def posted_in(folder: Path) -> list[tuple[Path, Post]]:
+    """Return a folder's claims, each with a name in its hidden one. Raises OSError if one can't be read.
+
+    A claim that is only locked is posted too, if that can be done.
+    """
+    found = dict(_written_in(folder))
+    posters = {key_of(post.cluster) for path, post in found.items() if not path.name.endswith(_LOCKED)}
+    for path, post in _locked_in(folder).items():
+        if post.cluster not in posters and found.get(path) != post:
+            found[path] = post
+            with suppress(OSError):
+                _make_board(folder)
+                _ending_of(path).unlink(missing_ok=True)
+                _publish(path, msgspec.json.encode(post))
+    return [*found.items(), *_marks_of(folder)]
+
+
+def _written_in(folder: Path) -> Iterator[tuple[Path, Post]]:
     for path in paths.listed(folder / POSTS, "*.claim"):
-        try:
-            yield path, msgspec.json.decode(path.read_bytes(), type=Post)
-        except paths.ABSENT:
-            pass  # An operator has just ended it.
-        except ValueError:
-            raise OSError(f"{path} is damaged: start its watcher again, or remove it") from None
+        with suppress(*paths.ABSENT):  # An operator has just ended it.
+            if not _is_ended(path):
+                yield path, _decoded(path.read_bytes(), str(path))
+
+
+def _decoded(data: bytes, origin: str) -> Post:
+    try:
+        return msgspec.json.decode(data, type=Post)
+    except ValueError:
+        raise OSError(f"{origin} is damaged: start its watcher again, or remove it") from None
+
+
+def _locked_in(folder: Path) -> dict[Path, Post]:
+    """A folder above the watched one may be closed to this user."""
+    with suppress(PermissionError, *paths.ABSENT), closing(Board(folder)) as board:
+        claims = (divmod(one - _CLAIMS_FROM, 2) for one in sorted(board.between(_CLAIMS_FROM, NUMBERS)))
+        found = (Post(f"{key:0{KEY_DIGITS}x}", ("", ""), "", b"", bool(waits)) for key, waits in claims)
+        return {folder / POSTS / (post.cluster + _LOCKED): post for post in found}
+    return {}
+
+
+def _marks_of(folder: Path) -> Iterator[tuple[Path, Post]]:
+    try:
+        for name in (name for name in os.listxattr(folder) if name.startswith(_ATTRIBUTE)):
+            post = _decoded(os.getxattr(folder, name), f"the attribute {name} of {folder}")
+            yield folder / POSTS / (name.removeprefix(_ATTRIBUTE) + _MARK), post
+    except (PermissionError, *paths.ABSENT):
+        pass
+    except OSError as error:
+        if error.errno not in (errno.ENOTSUP, errno.ENODATA):
+            raise
+
+
+def is_mark(claim: Path) -> bool:
+    return claim.suffix == _MARK
 
 
 def proofs_beside(claim: Path) -> set[bytes]:
     """Return what its cluster is known to have, and have its watcher keep that current."""
     with suppress(OSError):
+        if is_mark(claim):  # Its watcher posts wherever it finds a hidden folder.
+            _make_board(claim.parents[1])
         os.close(os.open(claim.with_name("asked"), os.O_CREAT | os.O_EXCL, 0o644))
     with suppress(OSError):
         data = claim.with_suffix(".sent").read_bytes()
@@ -71,17 +144,43 @@ def proofs_beside(claim: Path) -> set[bytes]:
     return set()
 
 
-def is_renewed(claim: Path) -> bool:
+def locked_proofs(claim: Path, cluster: str, sought: Iterable[bytes]) -> set[bytes]:
+    """Return those that its watcher shows as locks."""
+    with suppress(OSError), closing(Board(claim.parents[1])) as board:
+        if any(board.between(0, _CLAIMS_FROM)):
+            return {proof for proof in sought if board.has(_proof_number(cluster, proof))}
+    return set()
+
+
+def is_renewed(claim: Path, post: Post) -> bool:
     """Return whether its watcher has just been running."""
-    return bool((status := paths.stat_of(claim)) and time.time() - status.st_mtime < STOPPED_S)
+    if any(one.cluster == key_of(post.cluster) for one in _locked_in(claim.parents[1]).values()):
+        return True
+    status = None if claim.name.endswith(_LOCKED) else paths.stat_of(claim)
+    return bool(status and time.time() - status.st_mtime < STOPPED_S)
 
 
 def take_down(claim: Path) -> None:
-    for path in claim, claim.with_suffix(".sent"):
-        try:
+    """End a claim. Another user's is ended only for this one, and until its watcher renews it."""
+    if is_mark(claim):
+        return os.removexattr(claim.parents[1], _ATTRIBUTE + claim.stem)
+    try:
+        for path in claim, claim.with_suffix(".sent"):
             path.unlink(missing_ok=True)
-        except PermissionError:
-            raise HypersumError(f"{path} is another user's: remove it as that user, or as root") from None
+    except PermissionError:
+        with suppress(*paths.ABSENT):
+            _publish(_ending_of(claim), b"%d" % claim.stat().st_mtime_ns)
+
+
+def _ending_of(claim: Path) -> Path:
+    return claim.with_name(f"{claim.name}.ended-{os.geteuid()}")
+
+
+def _is_ended(claim: Path) -> bool:
+    """Anybody may write beside it, so only this user's own word counts."""
+    status = paths.stat_of(ending := _ending_of(claim), follow_links=False)
+    is_own = bool(status and status.st_uid == os.geteuid())
+    return is_own and ending.read_bytes() == b"%d" % claim.stat().st_mtime_ns
 
 
 def name_of(folder: Path, home: str) -> str:
@@ -106,11 +205,29 @@ class Poster:
         self._post, self._on_note, self._name = post, on_note, f"{post.cluster}-{os.geteuid()}.claim"
         self._touched_s: dict[Path, float] = {}  # By real folder, if this process has posted there.
         self._told: dict[Path, set[bytes]] = {}
+        self._boards: dict[Path, Board] = {}  # Of the folders that it can't write to.
+        self._marked: dict[Path, tuple[object, bool]] = {}  # With their stamps, and whether that worked.
         self._has_failed = False
+
+    def close(self) -> None:
+        self._unlock(list(self._boards))
+
+    def mark(self, stamps: Mapping[Path, object]) -> list[Path]:
+        """Mark these inner folders, and again when they change. Return those that can have no attributes."""
+        before, data = self._marked, msgspec.json.encode(self._post)
+        self._marked = {
+            folder: old
+            if (old := before.get(folder)) and old[0] == stamp
+            else (stamp, _mark(folder, _ATTRIBUTE + self._post.cluster, data))
+            for folder, stamp in stamps.items()
+        }
+        return [folder for folder, (_, is_able) in self._marked.items() if not is_able]
 
     def keep_up(self, folders: Iterable[Path], proofs_in: Callable[[Path], set[bytes]]) -> None:
         """Post in each of these real folders, and say there what has been sent, if anybody has asked."""
+        needless = set(self._boards)
         for folder in folders:
+            names = set[str]()
             try:
                 names = {path.name for path in paths.listed(folder / POSTS)}
                 self._renew(folder, names)
@@ -121,20 +238,35 @@ class Poster:
             except paths.ABSENT:
                 pass  # Scans report a missing folder.
             except OSError as error:
-                if not self._has_failed:
+                if error.errno in _UNWRITABLE:
+                    needless.discard(folder)
+                    self._lock(folder, proofs_in(folder) if "asked" in names else set())
+                is_posted = {self._name, key_of(self._post.cluster) + _LOCKED} & names
+                if not (self._has_failed or is_posted):
+                    self._has_failed = True
                     self._on_note(
-                        f"{folder / POSTS}: {error.strerror}: until it can be written, only watchers with "
-                        "this state folder know which files this cluster needs"
+                        f"{folder / POSTS}: {error.strerror}: if another cluster's watcher removes files "
+                        "there, have that run beside this one once, so that it posts this one's claim"
                     )
-                self._has_failed = True
+        self._unlock(needless)
+
+    def _lock(self, folder: Path, proofs: set[bytes]) -> None:
+        with suppress(OSError):
+            if folder in self._boards and not self._boards[folder].is_in_place():
+                self._unlock([folder])
+            if folder not in self._boards:
+                self._boards[folder] = Board(folder)
+            numbers = {_proof_number(self._post.cluster, proof) for proof in proofs}
+            self._boards[folder].show({_claim_number(self._post), *numbers})
+
+    def _unlock(self, folders: Iterable[Path]) -> None:
+        for folder in folders:
+            self._boards.pop(folder).close()
 
     def _renew(self, folder: Path, names: set[str]) -> None:
         board, now_s = folder / POSTS, time.monotonic()
         if self._name not in names or folder not in self._touched_s:
-            with suppress(FileExistsError):
-                board.mkdir()
-                board.chmod(0o777 | stat.S_ISVTX)  # Another cluster's watcher may be allowed only to read.
-                durable.sync_folder(folder)
+            _make_board(folder)
             data, own = msgspec.json.encode(self._post), board / self._name
             if self._name not in names or own.read_bytes() != data:  # A full disk mustn't fail a restart.
                 _publish(own, data)
@@ -142,8 +274,10 @@ class Poster:
                 _publish(board / "name", os.urandom(8))
         elif now_s < self._touched_s[folder] + TOUCH_S:
             return
-        self._touched_s[folder] = now_s
         os.utime(board / self._name, follow_symlinks=False)
+        self._touched_s[folder] = now_s
+        with suppress(OSError):  # Whoever removes files says so.
+            posted_in(folder)
 
     def _tell(self, folder: Path, proofs: set[bytes], names: set[str]) -> None:
         path = (folder / POSTS / self._name).with_suffix(".sent")
@@ -161,6 +295,26 @@ class Poster:
         """End the claim, on the operator's word."""
         for folder in self._touched_s:
             take_down(folder / POSTS / self._name)
+        for folder in *self._marked, *self._touched_s:
+            with suppress(OSError):
+                os.removexattr(folder, _ATTRIBUTE + self._post.cluster)
+
+
+def _mark(folder: Path, name: str, data: bytes) -> bool:
+    """Return False if its file system has no attributes. Setting one changes the folder's stamp."""
+    try:
+        if name not in os.listxattr(folder) or os.getxattr(folder, name) != data:
+            os.setxattr(folder, name, data)
+    except OSError as error:
+        return error.errno != errno.ENOTSUP
+    return True
+
+
+def _make_board(folder: Path) -> None:
+    with suppress(FileExistsError):
+        (board := folder / POSTS).mkdir()
+        board.chmod(0o777 | stat.S_ISVTX)  # Another cluster's watcher may be allowed only to read.
+        durable.sync_folder(folder)
 
 
 def _publish(path: Path, data: bytes) -> None:

@@ -25,28 +25,31 @@ TAKE_OVER = "give --take-over if it has ended for good"
 class _Need(NamedTuple):
     """What one claim asks for."""
 
-    cluster: str
+    cluster: str  # Its key.
     files: Sequence[File]
     until_archived: bool
     client_file: bytes
     advice: str
-    post: Path | None = None
+    post: tuple[Path, posts.Post] | None = None
 
 
 def posted_over(config: ClientConfig, folders: Iterable[Path]) -> Iterator[tuple[str, Path, posts.Post]]:
-    """Yield the claims of other clusters that are posted in or above these real folders."""
+    """Yield other clusters' claims in or above these real folders, outer ones first, each with its key."""
     own, digests = state.cluster_of(config), set(state.digests_of(config))
+    own_keys = set(map(posts.key_of, (own, *digests)))
     for place in sorted({place for folder in folders for place in (folder, *folder.parents)}):
         for path, post in posts.posted_in(place):
-            is_other = post.cluster != own and digests.isdisjoint(post.digests)
-            if is_other and (cluster := state.cluster_known_by(*post.digests)) != own:
-                yield cluster, path, post
+            cluster = state.cluster_known_by(*post.digests) if post.watcher else post.cluster
+            if digests.isdisjoint(post.digests) and own_keys.isdisjoint(
+                map(posts.key_of, (post.cluster, cluster))
+            ):
+                yield posts.key_of(cluster), path, post
 
 
 def is_running(path: Path, post: posts.Post) -> bool:
     """Return whether its watcher may be watching there. Of another state folder's, only its time tells."""
     if not state.is_known(post.watcher):
-        return posts.is_renewed(path)
+        return posts.is_renewed(path, post)
     own = (claim for _, watcher, claim in state.claims() if watcher == post.watcher)
     return state.is_running(post.watcher) and all(claim.reaches(path.parents[1]) for claim in own)
 
@@ -99,20 +102,28 @@ class Rivals:
                 advice = (
                     ". It watches another folder: give it this one, or give --take-over if they have parted"
                 )
-            yield _Need(cluster, claimed, claim.until_archived, claim.client_file, advice)
+            yield _Need(posts.key_of(cluster), claimed, claim.until_archived, claim.client_file, advice)
 
     def _posted(self, sent: Sequence[File]) -> Iterator[_Need]:
-        folders = {file.folder for file in sent}
+        folders, met = {file.folder for file in sent}, set[tuple[str, Path]]()
         for cluster, path, post in posted_over(self._config, folders):
+            if posts.is_mark(path) and any((cluster, folder) in met for folder in path.parents):
+                continue  # It says no more, and would get a hidden folder.
+            met.add((cluster, path.parents[1]))
             below = {folder for folder in folders if folder.is_relative_to(path.parents[1])}
             advice = "" if is_running(path, post) else f". It has stopped: start it, or {TAKE_OVER}"
             claimed = [file for file in sent if file.folder in below]
-            yield _Need(cluster, claimed, post.until_archived, post.client_file, advice, path)
+            yield _Need(cluster, claimed, post.until_archived, post.client_file, advice, (path, post))
 
     def _proofs(self, needs: Sequence[_Need]) -> dict[str, set[bytes]]:
         found, ledgers_of = defaultdict[str, set[bytes]](set), cache(self._ledgers_of)
         for need in needs:
-            found[need.cluster] |= posts.proofs_beside(need.post) if need.post else set()
+            if need.post:
+                (path, post), kinds = need.post, {False, need.until_archived}
+                sought = (posts.proof_of(file, is_archived=kind) for file in need.files for kind in kinds)
+                found[need.cluster] |= posts.proofs_beside(path) | posts.locked_proofs(
+                    path, post.cluster, sought
+                )
             for ledger in ledgers_of(need.cluster):
                 for file in need.files:
                     if (one := ledger.book.files.get(file.key)) and one.state is State.ACKNOWLEDGED:
@@ -125,6 +136,6 @@ class Rivals:
     def _ledgers_of(self, cluster: str) -> "list[Ledger]":
         from hypersum.tap.ledger import Ledger
 
-        found = paths.listed(state.state_folder(), f"ledger-{cluster}-*.sqlite")
+        found = paths.listed(state.state_folder(), f"ledger-{cluster}*.sqlite")
         self._ledgers |= {path: Ledger(path) for path in found if path not in self._ledgers}
         return [self._ledgers[path] for path in found if self._ledgers[path].read()]

@@ -15,7 +15,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from hypersum.capture.names import tap_in
-from hypersum.errors import Copy, Refused
+from hypersum.errors import Copy, HypersumError, Refused
 from hypersum.paths import real_path
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol import api
@@ -50,14 +50,26 @@ def take_over(sender: Sender, folders: Sequence[Path]) -> None:
     """End the claims of stopped watchers that keep these paths' files, or hold their taps' sign-offs."""
     own, reals = state.cluster_of(sender.cluster.config), list(map(real_path, folders))
     given = state.Claim(frozenset(map(bytes, reals)))
-    captures = find_captures(folders)[0]
+    reached = list[Path]()
+
+    def entries(folder: Path) -> Iterator[Path]:
+        reached.append(folder)
+        return folder.iterdir()
+
+    captures = find_captures(folders, entries)[0]
     taps = {*map(sender.tap_of, captures), *(sender.tap or tap_in(one) for one in folders)}
-    inner = map(real_path, {path.parent for path in captures})
-    for _, path, post in list(rivals.posted_over(sender.cluster.config, [*reals, *inner])):
-        if not rivals.is_running(path, post):
-            posts.take_down(path)
-        elif not state.is_known(post.watcher):
-            sender.on_note(f"{path} stays, since its watcher has run within the last minute")
+    inner = {*reached, *(path.parent for path in captures)}
+    posted = list(rivals.posted_over(sender.cluster.config, [*reals, *map(real_path, inner)]))
+    running = [(cluster, path, post) for cluster, path, post in posted if rivals.is_running(path, post)]
+    for cluster, path, post in posted:
+        if (cluster, path, post) in running:
+            if not state.is_known(post.watcher):
+                sender.on_note(f"{path} stays, since its watcher has run within the last minute")
+        elif not (posts.is_mark(path) and any(cluster == other for other, *_ in running)):
+            try:
+                posts.take_down(path)
+            except OSError as error:
+                raise HypersumError(f"{path.parents[1]}: a claim can't be ended: {error.strerror}") from None
     for cluster, watcher, claim, sharing in list(state.rivals(own)):
         is_near = claim.overlaps(given) or any(map(claim.reaches, reals))
         earlier = [name for name, one in sharing.items() if taps & one.taps & claim.taps]
@@ -66,6 +78,7 @@ def take_over(sender: Sender, folders: Sequence[Path]) -> None:
         elif not is_near:  # The tap has left a spool that the other still watches.
             for name in (name for name in earlier if not state.is_running(name)):
                 state.withdraw(own, name)
+    replaced = dict[str, state.Claim]()
     for cluster, watcher, claim in list(state.claims()):
         is_elsewhere = claim == state.Claim() or (taps & {claim.tap, *claim.taps} and not given.covers(claim))
         if (
@@ -73,7 +86,11 @@ def take_over(sender: Sender, folders: Sequence[Path]) -> None:
             and is_elsewhere
             and not (watcher.startswith("watch-") or state.is_running(watcher))
         ):
-            state.withdraw(own, watcher)
+            if given.folders <= claim.folders and not state.places_of(reals) <= claim.places:
+                replaced[watcher] = claim
+            else:
+                state.withdraw(own, watcher)
+    state.make_way(own, replaced)
 
 
 class Driver:

@@ -99,9 +99,11 @@ class Spool(Driver):
         return any(item.holds(since, now_s) for item in unnoted) or any(self._missing_disks(book, since))
 
     def _post(self) -> None:
-        """A container may see only an inner folder. So it posts in each tap's, and beside other claims."""
-        folders = self.scanner.folders.items()
-        inner = (folder for folder, listing in folders if not self.sender.tap or POSTS in listing.inodes)
+        """A container may see only an inner folder. So it posts in each tap's and beside other claims, and
+        marks the rest."""
+        folders = self.scanner.folders
+        bare = {one: it.stamp for one, it in folders.items() if self.sender.tap and POSTS not in it.inodes}
+        inner = *(folders.keys() - bare.keys()), *self.poster.mark(bare)
         editions = [(book.edition, len(self.archived[tap])) for tap, book in self.books.items()]
         if editions != self._proofs[0]:
             self._proofs = editions, cache(self._proofs_in)

@@ -13,12 +13,10 @@ A watcher is blind while a day may be held by something that the ledger lacks: a
 a change that it can't store. A lock shows that even on a full disk. Its time is that of the last scan.
 """
 
-import fcntl
 import os
 import socket
-import struct
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -27,6 +25,7 @@ import msgspec
 from hypersum import paths
 from hypersum.protocol.config import ClientConfig
 from hypersum.store import durable
+from hypersum.tap.disk.byte_locks import lock_byte, lock_within
 from hypersum.tap.disk.facts import digest_of
 from hypersum.tap.disk.listing import is_folder
 from hypersum.tap.disk.mounts import identity_of
@@ -34,7 +33,6 @@ from hypersum.tap.disk.mounts import identity_of
 JUST_S = 10.0  # Twice the longest pause between scans.
 KEPT_SUCCEEDED = 16
 _MACHINE_ID = Path("/etc/machine-id")
-_FLOCK = struct.Struct("hhqqi4x")  # `struct flock`.
 
 
 def state_folder() -> Path:
@@ -125,13 +123,11 @@ def is_known(watcher: str) -> bool:
 
 
 def _may_be_locked(path: Path, byte: int) -> bool:
-    """Asking takes no lock, so it can't mislead another who asks."""
     try:
         with path.open("rb") as file:
-            answer = fcntl.fcntl(file, fcntl.F_OFD_GETLK, _FLOCK.pack(fcntl.F_WRLCK, 0, byte, 1, 0))
+            return bool(lock_within(file.fileno(), byte))
     except OSError as error:
         return not isinstance(error, paths.ABSENT)
-    return bool(_FLOCK.unpack(answer)[0] != fcntl.F_UNLCK)
 
 
 class Claim(msgspec.Struct, frozen=True):
@@ -146,7 +142,7 @@ class Claim(msgspec.Struct, frozen=True):
     tap: str | None = None  # Its `--tap`, or "".
     host: str = ""
     names: frozenset[str] = frozenset()  # By which a cluster knows the folders that it was given.
-    is_succeeded: bool = False  # Its container was made again with new folders, so no day waits for it.
+    is_succeeded: bool = False  # The operator has given its paths to new folders, so no day waits for it.
 
     @property
     def paths(self) -> list[Path]:
@@ -224,6 +220,18 @@ def withdraw(cluster: str, watcher: str) -> None:
         path.unlink(missing_ok=True)
 
 
+def make_way(cluster: str, stopped: Mapping[str, Claim]) -> None:
+    """End the holds of these watchers, whose paths now lead to other folders, as in a container that is new.
+
+    The last few are kept, so that the next watcher can tell the cluster whose place it takes.
+    """
+    for watcher in (in_order := sorted(stopped, key=_listed_s))[:-KEPT_SUCCEEDED]:
+        withdraw(cluster, watcher)
+    for watcher in in_order[-KEPT_SUCCEEDED:]:
+        with durable.writing(claim_path(cluster, watcher), 0o600) as file:
+            file.write(msgspec.json.encode(msgspec.structs.replace(stopped[watcher], is_succeeded=True)))
+
+
 class Presence:
     """Shows other processes that a watcher runs, and what it claims."""
 
@@ -247,33 +255,11 @@ class Presence:
         self._lock: int | None = None
         earlier = Claim(own)
         with suppress(OSError):
-            self._succeed_a_container()
-        with suppress(OSError):
             earlier = next(
                 (claim for _, name, claim in claims() if name == self.watcher and claim != Claim()), earlier
             )
         # The folders that it reached by links stay claimed, though no scan has found them yet.
         self.extend(filter(is_folder, earlier.paths), earlier.taps)
-
-    def _succeed_a_container(self) -> None:
-        """New folders at a stopped watcher's very paths, for the same tap, have taken the place of its own.
-
-        They take that of only one, which stopped last. It keeps its claim on files, and may start again.
-        """
-        own = self.claim
-        alike = {
-            watcher: claim
-            for cluster, watcher, claim in claims()
-            if cluster == self.cluster and claim.tap == own.tap and own.folders <= claim.folders
-        }
-        if self.watcher in alike or any(own.places <= claim.places for claim in alike.values()):
-            return
-        stopped = sorted((watcher for watcher in alike if not is_running(watcher)), key=_listed_s)
-        for watcher in [one for one in stopped if alike[one].is_succeeded][:-KEPT_SUCCEEDED]:
-            withdraw(self.cluster, watcher)
-        for watcher in [one for one in stopped if not alike[one].is_succeeded][-1:]:
-            with durable.writing(claim_path(self.cluster, watcher), 0o600) as file:
-                file.write(msgspec.json.encode(msgspec.structs.replace(alike[watcher], is_succeeded=True)))
 
     def extend(self, folders: Iterable[Path], taps: Iterable[str], names: Iterable[str] = ()) -> None:
         """Claim more. If that can't be written, or somebody removes it, the next call writes it again."""
@@ -298,7 +284,7 @@ class Presence:
             durable.make_folder(folder)
             if self._lock is None:
                 self._lock = os.open(lock, os.O_RDWR | os.O_CREAT, 0o600)
-                fcntl.fcntl(self._lock, fcntl.F_OFD_SETLK, _FLOCK.pack(fcntl.F_RDLCK, 0, 0, 1, 0))
+                lock_byte(self._lock, 0)
                 os.utime(self._lock, (0, 0))
             for digest in digests_of(self._config):
                 (folder / f"cluster-{self.cluster}-{digest}").touch()
@@ -331,9 +317,8 @@ class Presence:
     def show_blind(self, tap: str, is_blind: bool) -> None:
         """Show the tap's other watchers whether this one is."""
         if self._lock is not None and is_blind != (tap in self._blind):
-            kind = fcntl.F_RDLCK if is_blind else fcntl.F_UNLCK
             with suppress(OSError):
-                fcntl.fcntl(self._lock, fcntl.F_OFD_SETLK, _FLOCK.pack(kind, 0, self._byte_of(tap), 1, 0))
+                lock_byte(self._lock, self._byte_of(tap), is_held=is_blind)
                 self._blind ^= {tap}
 
     def is_another_blind(self, tap: str) -> bool:
