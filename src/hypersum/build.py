@@ -259,6 +259,12 @@ class _Builder:
             days = await self._count_all(captures, tap, on_file)
             if skip_refused or not self.result.refused:
                 days |= {name for name, day in self.index.days.items() if day.awaited}
+                # These may have been told only of drops, which no acknowledgement names.
+                days |= {
+                    name
+                    for name in self.index.edits
+                    if (own := self.index.day(name)).publication and own.published < own.receipts
+                }
                 for day in sorted(days):
                     await self._rounds().publish(day)
                     await self._rounds().add_table(day, packets_only=self.kinds == ONLY_PACKETS)

@@ -6,6 +6,7 @@ import pytest
 
 import hypersum
 from hypersum import build
+from hypersum.capture.statements import MOST_STATEMENTS
 from hypersum.periods import start_s
 from tests.support.analysis.commands import read, run
 from tests.support.capture.drops import Writer, caveat, dropped
@@ -30,7 +31,10 @@ def add(tmp_path):
 def test_a_whole_day_that_states_drops_may_be_incomplete(add):
     store = add(Writer().packets(start_s(DAY), 600, step_s=144).stating(0, start_s(DAY), MIDNIGHT - 1))
     assert not read(store, f"manifest {DAY}")["may_be_incomplete"]
-    add(Writer().packets(start_s(DAY) + 1, 600, step_s=144).stating(5400, None, MIDNIGHT - 1), tap="west")
+    add(
+        Writer().packets(start_s(DAY) + 1, 600, step_s=144).stating(5400, start_s(DAY) + 1, MIDNIGHT - 1),
+        tap="west",
+    )
     found = read(store, f"manifest {DAY}")
     assert (found["packets"], found["may_be_incomplete"]) == (1200, True)
     assert [(one["kind"], one["dropped"]) for one in found["caveats"]] == [("drops", {"west": [5400, 0]})]
@@ -46,7 +50,7 @@ def test_a_whole_day_that_states_drops_may_be_incomplete(add):
     [
         ((0, 0, 0), (10, 10, 25), (25, 0), (0, 15)),  # One writer's count goes on through its rotations.
         ((0, 1, 2), (10, 10, 25), (45, 0), (25, 0)),
-        ((None,) * 3, (10, 10, 25), (25, 20), (15, 10)),  # It may be either.
+        ((None,) * 3, (10, 10, 25), (0, 45), (0, 25)),  # It may be either.
     ],
 )
 def test_rotated_files_count_each_drop_once(add, order, starts, counts, day, last_hour):
@@ -83,6 +87,66 @@ def test_a_count_across_midnight_is_a_bound_on_each_side_and_packets_own_are_exa
     assert dropped(store, DAY) == {"east": (0, 70), "west": (50, 0)}
     assert dropped(store, NEXT) == {"east": (5, 70), "west": (150, 0)}
     assert "at least 5 packets, and up to 70 more, between 00:00:00 and" in caveat(store, NEXT).text
+
+
+def test_a_file_that_is_a_copy_still_tells_its_drops(add, tmp_path):
+    store = add(Writer().packets(NOON, 600))
+    (path := tmp_path / "part.pcapng").write_bytes(
+        Writer().packets(NOON + 200).stating(70, NOON + 200, NOON + 400).data
+    )
+    for _ in range(2):
+        build.build([path], store, jobs=1, tap="east", packets_only=True)
+        found = read(store, f"manifest {DAY}")
+        assert (found["packets"], found["version"], dropped(store, DAY)) == (600, 2, {"east": (70, 0)})
+
+
+@pytest.mark.parametrize(
+    ("counts", "day", "last_hour"),
+    [
+        ((2**32 - 30, 2**32 - 10, 10, 30), (2**32 - 10, 40), (0, 20)),  # It wraps.
+        ((1000, 5, 1000, 5), (1000, 1005), (0, 5)),  # Two writers began at once.
+    ],
+)
+def test_a_count_that_falls_goes_on_as_a_bound(add, counts, day, last_hour):
+    times_s = range(NOON, NOON + 4 * 3600, 3600)
+    store = add(
+        *(Writer().packets(s).stating(n, NOON, s + 200) for s, n in zip(times_s, counts, strict=True))
+    )
+    assert (dropped(store, DAY), dropped(store, DAY, hours=(15,))) == ({"east": day}, {"east": last_hour})
+
+
+@pytest.mark.parametrize("sections", [96, 300])
+def test_no_section_of_a_joined_file_is_left_out(add, sections):
+    joined, step_s = Writer(), 86400 // sections
+    firsts_s = range(start_s(DAY), MIDNIGHT, step_s)
+    joined.data = b"".join(Writer().packets(s, 2).stating(10, s, s + 2).data for s in firsts_s)
+    certain = 10 * min(sections, MOST_STATEMENTS)
+    assert dropped(store := add(joined), DAY) == {"east": (certain, 10 * sections - certain)}
+    assert dropped(store, DAY, hours=(23,))
+
+
+@pytest.mark.parametrize("order", list(itertools.permutations(range(3))))
+def test_a_running_count_is_told_only_on_the_day_of_its_rise(add, order):
+    def file(at):
+        return Writer().packets(NOON + 86400 * at).stating(10, NOON, NOON + 86400 * at + 200)
+
+    store = add(*map(file, order))
+    assert [dropped(store, f"2026-12-0{day}") for day in (1, 2, 3)] == [{"east": (10, 0)}, {}, {}]
+
+
+def test_a_count_without_a_start_is_never_certain(add):
+    store = add(*(Writer().packets(s).stating(10, None, s + 200) for s in (NOON, NOON + 86400)))
+    assert dropped(store, DAY) == dropped(store, NEXT) == {"east": (0, 10)}
+
+
+def test_a_files_hourly_statistics_place_its_drops(add):
+    writer = Writer()
+    for hour in range(24):
+        first_s = NOON + 3600 * hour
+        writer.packets(first_s, 10).stating(700 * (hour >= 18), NOON, first_s + 3000)
+    store = add(writer)
+    assert (dropped(store, DAY), dropped(store, NEXT)) == ({}, {"east": (700, 0)})
+    assert dropped(store, NEXT, hours=(5, 6)) == {"east": (700, 0)} and not dropped(store, NEXT, hours=(4, 7))
 
 
 def test_merged_packets_get_a_note_and_nothing_is_missing(add):

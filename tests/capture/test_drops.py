@@ -24,11 +24,12 @@ def census_of(data):
 
 
 @pytest.mark.parametrize("order", "<>")
-def test_the_largest_statement_of_each_interface_stands_and_changes_no_identity(order):
+def test_each_interfaces_statements_stand_and_change_no_identity(order):
     writer = Writer(order).packets(NOON).stating(5, NOON - 1, NOON + 200).packets(NOON + 200)
     writer.stating(7, NOON - 1, NOON + 400, by_system=2).stating(3, NOON - 1, NOON + 400, interface=1)
     census, start = census_of(writer.data), (NOON - 1) * US
-    assert census.stated == tuple(Statement(start, *one, NOON - 1, NOON + 400) for one in [(0, 9), (1, 3)])
+    expected = [(0, 5, NOON - 1, NOON + 200), (0, 9, NOON - 1, NOON + 400), (1, 3, NOON - 1, NOON + 400)]
+    assert census.stated == tuple(Statement(start, *one) for one in expected)
     plain = count(Writer(order).packets(NOON, 400).data).census
     assert (census.identity, census.hours) == (plain.identity, plain.hours)
 
@@ -41,6 +42,21 @@ def test_a_statements_times_are_in_its_interfaces_unit_or_in_dumpcaps(unit, time
         Writer(resolution=9).packets(NOON).stating(5, NOON, NOON + 300, unit=unit).data
     ).stated
     assert (found.packets, found.start_s, found.end_s) == (5, *times_s)
+
+
+@pytest.mark.parametrize("low", [0x08000000, 0xF8000000])
+def test_a_start_with_swapped_halves_is_read_as_dpdk_means_it(low):
+    writer, begun = Writer(resolution=9).packets(NOON), ((NOON * 10**9 >> 32) - 1 << 32) + low
+    options = writer.option(2, writer.pack("Q", begun)) + writer.option(5, writer.pack("Q", 4))
+    writer.data += writer.block(5, writer.pack("III", 0, *divmod((NOON + 200) * 10**9, 2**32)) + options)
+    assert [one.start_s for one in census_of(writer.data).stated] == [begun // 10**9]
+
+
+@pytest.mark.parametrize("order", "<>")
+def test_a_packets_count_of_all_ones_is_unknown(order):
+    assert [
+        hour.dropped for hour in census_of(Writer(order).packets(NOON, dropped=2**64 - 1).data).hours
+    ] == [0]
 
 
 def test_unknown_counts_and_damaged_statistics_state_nothing_and_refuse_nothing():

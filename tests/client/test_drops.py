@@ -5,6 +5,8 @@ import re
 import pytest
 
 from hypersum.console.filling import filling
+from hypersum.deploy.pauses import Moment, write_pause
+from hypersum.errors import Copy
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
 from tests.support.analysis.commands import run
@@ -44,6 +46,39 @@ def test_closing_statistics_arrive_without_a_further_packet(tap, packets):  # no
     assert told(tap, tap.day) == {"east": (1000, 0)}
 
 
+def test_a_recorders_pause_reaches_readers_once(tap):  # noqa: F811
+    tap.link.upload("east", "a.pcapng", Writer().packets(tap.noon_s - 900).data)
+    write_pause(tap.folder / "pause.pcapng", Moment(tap.noon_s - 700, 0), Moment(tap.noon_s - 699, 80))
+    data = (tap.folder / "pause.pcapng").read_bytes()
+    tap.wait(20, steps=20)
+    assert told(tap, tap.day) == {"east": (0, 80)}
+    before = tap.link.call(api.GetDay(tap.day)).receipts
+    tap.link.upload("east", "again.pcapng", data)
+    assert tap.link.call(api.GetDay(tap.day)).receipts == before
+
+
+def test_a_day_that_has_only_a_pause_is_published_and_takes_packets_later(tap):  # noqa: F811
+    write_pause(
+        path := tap.folder / "pause.pcapng", Moment(tap.noon_s - 700, 0), Moment(tap.noon_s - 699, 80)
+    )
+    tap.link.upload("east", path.name, path.read_bytes())
+    assert told(tap, tap.day) == {"east": (0, 80)}
+    for line in "verify {} --deep", "taps {}", "status {}", "rebuild {}":
+        assert run(tap.store, line.format(tap.day)).exit_code == 0, line
+    tap.link.upload("east", "a.pcapng", Writer().packets(tap.noon_s - 900).data)
+    assert told(tap, tap.day) == {"east": (0, 80)} and tap.link.call(api.GetDay(tap.day)).packets == 200
+
+
+def test_a_copy_that_is_turned_away_tells_its_drops(tap):  # noqa: F811
+    first_s = tap.noon_s - 900
+    tap.link.upload("east", "all.pcapng", Writer().packets(first_s, 600).data)
+    with pytest.raises(Copy):
+        tap.link.upload(
+            "east", "part.pcapng", Writer().packets(first_s + 200).stating(7, first_s, first_s + 400).data
+        )
+    assert told(tap, tap.day) == {"east": (7, 0)}
+
+
 def test_a_followed_files_earlier_day_hears_of_its_drops_once(tap):  # noqa: F811
     since_s, receipts = start_s(tap.day) + DAY_S - 300, []
     tap.open("a.pcapng")
@@ -57,4 +92,4 @@ def test_a_followed_files_earlier_day_hears_of_its_drops_once(tap):  # noqa: F81
         tap.wait()
         receipts.append(tap.link.call(api.GetDay(tap.day)).receipts)
     assert receipts[2] == receipts[-1]
-    assert (told(tap, tap.day), told(tap, next_day(tap.day))) == ({"east": (0, 30)}, {"east": (0, 50)})
+    assert (told(tap, tap.day), told(tap, next_day(tap.day))) == ({"east": (0, 30)}, {"east": (20, 30)})

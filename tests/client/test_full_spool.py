@@ -9,7 +9,9 @@ from types import SimpleNamespace
 
 import pytest
 
+from hypersum.deploy.pauses import Moment, write_pause
 from hypersum.errors import HypersumError
+from hypersum.periods import DAY_S, start_s
 from hypersum.tap.disk import room
 from hypersum.tap.disk.facts import IDLE_S, Stamp
 from hypersum.tap.keeping import SILENT_S
@@ -86,13 +88,19 @@ def test_a_sent_file_that_finds_no_room_for_a_new_name_is_emptied(tmp_path, monk
     assert path.read_bytes() == (data if obstacle else b"")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W1102: the pause is too short for a gap")
-def test_readers_are_told_of_a_short_pause_after_a_torn_file(tmp_path):
-    write(tmp_path / "east/1.pcap", covering(-600, -500)[:-9])
+@pytest.mark.parametrize("comes", ["first", "last"])
+def test_readers_are_told_of_a_short_pause_of_the_recorder(tmp_path, comes):
+    end_s, store = start_s(MONDAY) + DAY_S, tmp_path / "store"
+    write(tmp_path / "east/1.pcap", covering(-3600, -500)[:-9])
     write(tmp_path / "east/2.pcap", covering(-498, -1))
-    write(tmp_path / "east/0.pcap", covering(-3600, -601))
-    run("build", tmp_path / "east", "--out", tmp_path / "store")
-    assert "may be incomplete" in run("top", MONDAY, "--hour", 23, "--store", tmp_path / "store").err
+    (pauses := tmp_path / "pauses/east").mkdir(parents=True)
+    write_pause(pauses / "a.pcapng", Moment(end_s - 501, 50), Moment(end_s - 498, 9050))
+    write_pause(pauses / "b.pcapng", Moment(end_s - 200, 50), Moment(end_s - 199, 57))
+    write_pause(pauses / "none.pcapng", Moment(end_s - 100, 50), Moment(end_s - 99, 50))
+    for folder in (pauses, tmp_path / "east", pauses)[comes == "last" :]:
+        run("build", folder, "--out", store)
+    told = run("top", MONDAY, "--hour", 23, "--store", store).err
+    assert "may be incomplete" in told and "up to 9,007 packets between 23:51:39 and 23:56:42" in told
 
 
 def test_a_disk_is_full_for_root_too_once_others_can_write_no_trial_file(tmp_path, monkeypatch):

@@ -1,5 +1,6 @@
 """The recorder and a real tcpdump: on disks that fill, on renamed interfaces and with new addresses."""
 
+import json
 import os
 import signal
 import subprocess
@@ -11,6 +12,7 @@ import pytest
 
 from hypersum.deploy import own_addresses
 from hypersum.errors import HypersumError
+from tests.capture.counting import count
 from tests.client.commands import wait_for
 from tests.support.machines import Machine, needs
 
@@ -90,6 +92,14 @@ def test_recording_resumes_after_a_flood_has_filled_the_disk_within_one_file(tap
     wait_for(lambda: counted().get("10.0.0.2") == 200, "the later packets count")
     assert counted()["10.0.0.1"] in (flood, flood - 1)  # The last may be torn behind its addresses.
 
+    def missed():
+        stats = tap.run(PROGRAM, "stats", "today", "--so-far", "--json", store).stdout
+        return [one["dropped"]["east"] for one in json.loads(stats)["caveats"] if one["kind"] == "drops"]
+
+    wait_for(missed, "readers are told")
+    [[certain, most]] = missed()
+    assert certain == 0 and 20_000 - flood <= most < 21_000
+
 
 def test_a_failed_write_that_no_full_disk_shows_costs_no_whole_rotation(tap):
     tap.begin()
@@ -104,6 +114,8 @@ def test_a_failed_write_that_no_full_disk_shows_costs_no_whole_rotation(tap):
         os.kill(tap.recorder.pid, signal.SIGCONT)
     wait_for(lambda: tap.send(2, 1) or tap.recorded(2), "packets are recorded again")
     assert "could not be written" in tap.log.read_text() and not Path(f"/proc/{child}").exists()
+    (pause,) = tap.files.glob("*.pcapng")
+    assert count(pause.read_bytes()).census.stated[-1].packets >= 100 - tap.recorded(1)
 
 
 def test_an_interface_is_locked_under_any_name_but_only_in_its_own_network(tap):

@@ -1,6 +1,5 @@
 """What one pass over a capture or a piece finds: its identity, its counts by hour, and its leaves."""
 
-from collections.abc import Iterable
 from enum import IntEnum
 
 from msgspec import Struct
@@ -11,7 +10,6 @@ WINDOW_PACKETS = 100_000
 LEAF_WINDOWS = 64
 SHARED_START = 100  # Captures that share fewer packets than this merely start alike.
 MAX_FRAME_BYTES = 16_384  # Ethernet hardware takes no longer frame. The native walk knows this number.
-MOST_STATEMENTS = 64  # Of one upload.
 IDENTITY_VERSION = 2  # Version 1 was a digest of the file's bytes: see `old_digest`.
 COUNTING_RULE = 3  # Rises whenever the same bytes would give other packets, keys or hours.
 # Receipts rest on which packets a capture has. So one that this rule or an earlier one took is always read
@@ -87,14 +85,6 @@ class Statement(Struct, frozen=True, array_like=True, gc=False):
     end_s: int
 
 
-def largest(statements: Iterable[Statement]) -> tuple[Statement, ...]:
-    """Return the largest of each writer's start and interface, and the earliest of equal ones."""
-    kept = dict[tuple[int, int], Statement]()
-    for one in sorted(statements, key=lambda one: (-one.packets, one.end_s, one.start, one.interface)):
-        kept.setdefault((one.start, one.interface), one)
-    return tuple(kept.values())[:MOST_STATEMENTS]
-
-
 class PieceCensus(Struct, frozen=True, gc=False):
     """The packets whose records are completed in one piece. Indexes are those of the whole capture.
 
@@ -120,7 +110,7 @@ class PieceCensus(Struct, frozen=True, gc=False):
     sample: Sample | None = None  # Also of skipped packets. Releases before 0.7.0 took none.
     first_at_midnight: int = 0  # The number, from 1, of its first packet at 00:00:00.000000, if any.
     fragments: int = 0  # IP fragments other than first ones. Releases before 0.10.0 counted none.
-    stated: tuple[Statement, ...] = ()  # Nor read any of these. See `drops.largest`.
+    stated: tuple[Statement, ...] = ()  # Nor read any of these. See `statements.py`.
     mirror: bool = False  # Its packets were counted by what their tunnel carries: see `tunnels.py`.
 
 

@@ -1,8 +1,7 @@
 """Reads pcapng's interface statistics, in which a capture's writer states how many packets it has dropped.
 
-A statement counts from the writer's start, which may lie in an earlier file. So statements are never added:
-of those with one start and interface, the largest includes the others. Counts that belong to single packets
-are the native walk's, and are in `HourCount.dropped`.
+A statement counts from the writer's start, which may lie in an earlier file: see `statements.py`.
+Counts that belong to single packets are the native walk's, and are in `HourCount.dropped`.
 """
 
 import struct
@@ -38,12 +37,14 @@ def read_statement(block: bytes, framing: Framing, latest_s: int) -> Statement |
         return int(high << 32 | low)
 
     start, end = ticks(options.get(_START_TIME, bytes(8))), ticks(block[12:_OPTIONS_AT])
+    # DPDK swaps the start's halves. Either reading is all but random if it is wrong, so the later is right.
+    begun = max((one for one in (start, start >> 32 | start % 2**32 << 32) if one <= end), default=0)
     packets = sum(count for count in counts if count < MOST_DROPS)
     *_, ticks_per_s, offset_s = INTERFACE.unpack_from(framing.interfaces, interface * INTERFACE.size)
     # dumpcap 4.0 gives these times in microseconds, whatever its interface says. That is decades off.
     for unit in ticks_per_s, US:
         if max(latest_s - DAY_S, DAY_S) <= (end_s := end // unit + offset_s) < _END_OF_TIME_S:
-            start_s = max(start // unit + offset_s, 0) if 0 < start <= end else None
+            start_s = max(begun // unit + offset_s, 0) if begun else None
             return Statement(start, interface, packets, start_s, max(end_s, latest_s))
     return Statement(start, interface, packets, None, max(latest_s, 0))
 

@@ -14,7 +14,7 @@ import numpy as np
 import numpy.typing as npt
 from msgspec import Struct
 
-from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE, Statement, largest
+from hypersum.capture.census import COUNTING_RULE, TRUSTING_RULE, Statement
 from hypersum.capture.compression import Chunk, codec_of
 from hypersum.capture.doubts import NONSENSE, Damage, Doubt, Verdict, check_left_over
 from hypersum.capture.drops import read_statement
@@ -41,6 +41,7 @@ from hypersum.capture.framing import (
     Stop,
     Trust,
 )
+from hypersum.capture.statements import bounded
 from hypersum.capture.streams import without_zeros
 from hypersum.capture.window import Position, Window
 from hypersum.errors import Refused
@@ -214,7 +215,7 @@ class Records:
         elif stop == _STATISTICS:
             block = bytes(self.data[self.at : self.at + size])
             if statement := read_statement(block, self.framing, window.latest_s):
-                self.stated = largest((*self.stated, statement))
+                self.stated = bounded((*self.stated, statement))
             self.at += size
         elif stop == Stop.NO_WIRE_LENGTH:
             self.misread_form = self.misread_form or _NO_WIRE_LENGTH

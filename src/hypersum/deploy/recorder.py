@@ -16,10 +16,12 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from itertools import count
 from pathlib import Path
 
 from hypersum.deploy import own_addresses
+from hypersum.deploy.pauses import Moment, write_pause
 from hypersum.deploy.tcpdump import Tcpdump
 from hypersum.errors import HypersumError
 from hypersum.paths import is_dir
@@ -83,25 +85,40 @@ class Recorder:
             _hold(f"folder-{folder.st_dev}-{folder.st_ino}", f"into {self.folder}"),
         )
         uploading = list(own_addresses.connected_to(self.ports))
+        now, missed_since = partial(Moment.now, self._index()), None
         while True:
             self._wait_for_room(on_note)
             self.check()
             addresses = [*dict.fromkeys((*uploading, *own_addresses.assigned()))][:MOST_ADDRESSES]
             words = self.tcpdump(addresses)
             ending = words[words.index("-w") + 1].rpartition("-")[2]
-            tcpdump = Tcpdump(words, self.folder, ending, locks, on_note)
+            tcpdump = Tcpdump(words, self.folder, ending, locks, on_note, now)
             try:
+                tcpdump.begin()
+                if missed_since and self._tell_of_pause(missed_since, now(), on_note):
+                    missed_since = None
                 cause = self._follow(tcpdump, addresses, uploading)
             finally:
                 status = tcpdump.end()
             if not (cause or tcpdump.lacked_room):
                 return status
+            missed_since = missed_since or tcpdump.written
             on_note(f"{self.folder}: {cause or 'no file could be begun'}, so tcpdump is started again")
             time.sleep(LOOK_S)
 
+    def _tell_of_pause(self, since: Moment, until: Moment, on_note: Callable[[str], None]) -> bool:
+        """Return whether that worked. Otherwise the disk is full again, and the pause goes on."""
+        path = self.folder / f"{self.interface}-pause-{secrets.token_hex(6)}.pcapng"
+        try:
+            with self._as_user():
+                write_pause(path, since, until)
+        except OSError as error:
+            on_note(f"{path}: {error.strerror}, so readers are not yet told of the missing packets")
+            return False
+        return True
+
     def _follow(self, tcpdump: Tcpdump, addresses: Sequence[str], uploading: list[str]) -> str:
         """Return why it must be started again, or "" once it has ended. `uploading` gains any new address."""
-        tcpdump.begin()
         for look in count(1):
             if not (is_writing := tcpdump.is_writing()):
                 return "" if is_writing is None else "packets could not be written, and are lost"

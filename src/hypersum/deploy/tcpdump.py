@@ -12,17 +12,22 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from hypersum.deploy.pauses import Moment
 from hypersum.errors import HypersumError
 from hypersum.tap.disk.room import NO_ROOM
 
 _LISTENING = re.compile(r"listening on ")  # From then on it takes SIGUSR1 for a question.
-_ANSWER = re.compile(r"(\d+) packets? captured,")
+_ANSWER = re.compile(r"(\d+) packets? captured, (\d+) packets? received by filter, (\d+) ")
+BUFFERED_S = 2.0  # For so long the kernel may keep a packet from tcpdump.
 
 _Output = tuple[str, int]  # The name and size of its latest file.
 
 
 class Tcpdump:
-    """Its files lie in `folder`, and their names have this `ending`. It holds the `locks` too."""
+    """Its files lie in `folder`, and their names have this `ending`. It holds the `locks` too.
+
+    All that its interface has carried since `written` may be missing from them.
+    """
 
     def __init__(
         self,
@@ -31,7 +36,10 @@ class Tcpdump:
         ending: str,
         locks: Sequence[int],
         on_note: Callable[[str], None],
+        now: Callable[[], Moment],
     ) -> None:
+        self._now = now
+        self.written = self._asked = now()
         self._folder, self._ending, self._on_note = folder, ending, on_note
         self._captured, self._outputs = 0, [("", -2), ("", -1)]
         self.lacked_room = False
@@ -73,12 +81,19 @@ class Tcpdump:
         It answers only between packets, and flushes each. So those that it took between two answers are
         written between a look before the first and a look after the second.
         """
+        now = self._now()
         self._process.send_signal(signal.SIGUSR1)
         if not (answer := self._read_until(_ANSWER)):
             return None
         earlier, output = self._outputs
         if has_taken := int(answer[1]) != self._captured:
             self._captured, output = int(answer[1]), self._output_after(output)
+        if (
+            output != self._outputs[1] and self._outputs[1][0] and output[1]
+        ):  # No write before this had failed.
+            self.written = self._asked
+        captured, received, dropped = map(int, answer.groups())
+        self._asked = Moment(now.time_s - BUFFERED_S, now.packets - (received - dropped - captured) % 2**32)
         self._outputs = [self._outputs[1], output]
         return not has_taken or output != earlier
 

@@ -8,7 +8,10 @@ INLINE uint64_t option_drops(Bytes p, int64_t size, int64_t captured, int big) {
     for (int64_t at = 28 + (captured + 3) / 4 * 4; at + DROP_COUNT_BYTES + 4 <= size;) {
         uint32_t head = load32(p + at, big), code = big ? head >> 16 : head & 0xffff, length = big ? head & 0xffff : head >> 16;
         if (!code) break;
-        if (code == DROP_COUNT && length == 8) return load32(p + at + 4 + 4 * !big, big) ? MOST_DROPS : load32(p + at + 4 + 4 * big, big);
+        if (code == DROP_COUNT && length == 8) {
+            uint32_t high = load32(p + at + 4 + 4 * !big, big), low = load32(p + at + 4 + 4 * big, big);
+            return (high & low) == UINT32_MAX ? 0 : high ? MOST_DROPS : low; /* All ones mean unknown. */
+        }
         at += 4 + (length + 3) / 4 * 4;
     }
     return 0;

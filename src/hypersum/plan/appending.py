@@ -12,7 +12,6 @@ from hypersum.capture.sample import HOUR_US, MARK, US, Mark, Sample
 from hypersum.errors import ChainEnded
 from hypersum.plan.admission import Offer, require_parent
 from hypersum.plan.day import Day
-from hypersum.plan.drops import receipts_of_statements
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.odd_appends import is_odd
 from hypersum.plan.receipt import Receipt, Segment
@@ -46,7 +45,7 @@ def plain_receipts(
         is_known = (
             segment.start in starts or ledger.relatives(segment) or ledger.index_of(segment.key) is not None
         )
-        if is_known or any(notices(segment, ledgers)) or any(receipts_of_statements(segment, ledgers, days)):
+        if is_known or any(notices(segment, ledgers)) or any(one.packets for one in segment.census.stated):
             continue
         if is_odd(segment, (census := segment.packed.census).hours, ledger, listed_taps):
             continue

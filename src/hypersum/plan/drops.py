@@ -2,20 +2,22 @@
 
 A count that belongs to a packet is in its receipt's hours, so it is added just as often as that packet.
 A `Statement` counts from its writer's start, so it tells only what it has beyond the earlier ones.
-Neither is part of a capture's identity. A day that already has an upload's packets takes its statements in a
-*receipt of statements*, which has no packets and no stored bytes.
+Neither is part of a capture's identity. A day takes those statements that come with no new packet of its own
+in a *receipt of statements*, which has no packets and no stored bytes. So it also takes a counter's last
+reading before its midnight, without which it would tell the drops of earlier days again.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from hypersum.capture.census import PieceCensus, Statement, largest
+from hypersum.capture.census import PieceCensus, Statement
 from hypersum.capture.sample import NEVER_US, US
-from hypersum.periods import DAY_S, start_s
+from hypersum.capture.statements import MOST_TOLD, rises, thinned
+from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.plan import records
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Drop
@@ -23,7 +25,6 @@ from hypersum.plan.receipt import Receipt, Segment
 from hypersum.plan.stored import Piece, pack
 
 HOUR_S = 3600
-MOST_TOLD = 2**53  # More than any tap can drop, and exact in JSON. Captures can state any sum.
 
 
 def statements_of(segment: Segment) -> tuple[Statement, ...]:
@@ -35,37 +36,67 @@ def statements_of(segment: Segment) -> tuple[Statement, ...]:
     if parent:
         firsts_s += [parent.runs[0][0] * HOUR_S] if parent.runs else [start_s(day) for day, _ in parent.days]
     return tuple(
-        replace(one, start_s=min(one.end_s, *firsts_s)) if one.start_s is None else one for one in stated
+        replace(one, start=0, start_s=min(one.end_s, *firsts_s)) if one.start_s is None else one
+        for one in stated
     )
 
 
-def _is_news(statement: Statement, known: Iterable[Statement], midnight: int) -> bool:
-    """Whether it may tell of more drops in a day. One from after the day has already bounded them all."""
-    end_s, writer = midnight + DAY_S, (statement.start, statement.interface)
-    is_then = (statement.start_s or 0) < end_s and midnight <= statement.end_s
-    earlier = (one for one in known if (one.start, one.interface) == writer)
-    return is_then and all(one.packets < statement.packets and one.end_s < end_s for one in earlier)
+def days_told_by(segment: Segment) -> list[str]:
+    """Return those of its file's packets. A file that has none tells the days in which it begins and ends."""
+    if stated := () if segment.end else segment.census.stated:
+        return sorted({day_of(one.end_s // HOUR_S) for one in (stated[0], stated[-1])})
+    return sorted({*segment.days, *dict(segment.parent.days if segment.parent else ())})
 
 
-def receipts_of_statements(
-    segment: Segment, ledgers: Mapping[str, Ledger], taken: Container[str]
-) -> Iterator[tuple[str, Receipt]]:
-    """Yield one for each day of an acknowledged upload's file that lacks some drops which it states.
+def _readings(segment: Segment, ledger: Ledger) -> list[Statement]:
+    """Return those that a day has of the segment's counters which give their start."""
+    counters = {(segment.tap, one.start, one.interface) for one in segment.census.stated}
+    return [one for counter in sorted(counters) for one in ledger.counters.get(counter, ())]
 
-    The days that have `taken` it get them in its ordinary receipt.
+
+def days_beside(segment: Segment, ledgers: Mapping[str, Ledger]) -> list[str]:
+    """Return the days that may have its counters' last readings before its own days, or may lack them."""
+    if not (ledgers and (running := [one for one in statements_of(segment) if one.start and one.packets])):
+        return []
+    midnight = start_s(first := min(ledgers))
+    known = {(one.start, one.interface) for one in _readings(segment, ledgers[first]) if one.end_s < midnight}
+    is_older = any(
+        (one.start_s or 0) < midnight and (one.start, one.interface) not in known for one in running
+    )
+    following = day_of((start_s(max(ledgers)) + DAY_S) // HOUR_S)
+    return [day_of(midnight // HOUR_S - 1), following] if is_older else [following]
+
+
+def receipts_of_statements(segment: Segment, ledgers: Mapping[str, Ledger]) -> Iterator[tuple[str, Receipt]]:
+    """Yield one for each of these days whose drops an upload changes, beyond what its receipts state.
+
+    `ledgers` has its own days and `days_beside`. The day before its own is only read.
     """
-    if not (stated := [one for one in statements_of(segment) if one.packets]):
-        return
-    days = {*segment.days, *dict(segment.parent.days if segment.parent else ())}
-    for name in sorted(day for day in days if day in ledgers and day not in taken):
-        ledger = ledgers[name]
-        alike = (ledger.receipts[at].segment for head in (segment.head, b"") for at in ledger.family(head))
-        own = [one for one in alike if one.begins_like(segment) or one.start == segment.file]
-        known = [statement for one in own for statement in one.census.stated]
-        if news := tuple(one for one in stated if _is_news(one, known, start_s(name))):
+    stated, days = statements_of(segment), days_told_by(segment)
+    # All files without packets have one identity. A restore may offer a receipt of statements.
+    file = (
+        segment.file
+        if segment.end or segment.start
+        else records.digest(records.encode((segment.tap, stated)))
+    )
+    running = [one for ledger in ledgers.values() for one in _readings(segment, ledger)]
+    for name, ledger in sorted(item for item in ledgers.items() if item[0] >= days[0]):
+        midnight = start_s(name)
+        alike = (
+            ledger.receipts[at].segment
+            for head in dict.fromkeys((segment.head, b""))
+            for at in ledger.family(head)
+        )
+        own = [one for one in alike if (segment.end and one.begins_like(segment)) or one.start == file]
+        known = {*(it for one in own for it in statements_of(one)), *_readings(segment, ledger)}
+        earlier = (one for one in thinned((*running, *stated)) if one.start and one.end_s < midnight)
+        lasts = {(one.start, one.interface): one for one in earlier}.values()
+        news = thinned({*lasts, *(stated if name in days else ())} - known)
+        before, after = (_drops(_Tap({file: (*known, *more)}), midnight) for more in ((), news))
+        if before != after:
             # Without a head, it is no receipt's relative. Its `start` only names its file.
-            identity = records.digest(records.encode((segment.file, news)))
-            census = PieceCensus(0, 0, identity, b"", segment.file, (), {}, False, {}, stated=news)
+            identity = records.digest(records.encode((file, news)))
+            census = PieceCensus(0, 0, identity, b"", file, (), {}, False, {}, stated=news)
             tap = own[0].tap if own else segment.tap  # The one whose packets they are.
             labels = segment.upload, tap, segment.name, segment.received_s
             yield name, Receipt(Segment(*labels, pack([Piece(0, 0, census, ())])), 0, 0, (), ())
@@ -108,7 +139,7 @@ class Remarks:
                 # A copy that another tap has sent states the same drops.
                 every = {**self.taps, **changed}
                 own = changing(next((tap for tap in every if file in every[tap].stated), receipt.tap)).stated
-                own[file] = largest((*own.get(file, ()), *stated))
+                own[file] = thinned((*own.get(file, ()), *stated))
             for hour in receipt.hours:
                 if hour.merged:
                     merged[receipt.tap][hour.epoch_hour % 24] += hour.merged
@@ -144,20 +175,12 @@ def _drops(tap: _Tap, midnight: int) -> tuple[Drop, ...]:
 
 
 def _rises(stated: Mapping[bytes, Sequence[Statement]]) -> Iterator[Drop]:
-    """Yield what each statement has beyond its writer's earlier ones, with times from 1970.
-
-    Without a start, nothing says whether a count began afresh with its file. So the rest of it is doubtful.
-    """
-    reached = dict[tuple[int, int], tuple[int, int]]()  # Each writer's count, and when it was stated.
-    every = (one for own in stated.values() for one in own)
-    for one in sorted(every, key=lambda one: (one.end_s, one.packets, one.start_s or 0)):
-        packets, since_s = reached.get(writer := (one.start, one.interface), (0, one.start_s or 0))
-        rise = max(one.packets - packets, 0)
-        if one.start:
-            yield Drop(since_s, one.end_s + 1, rise)
-        else:
-            yield Drop(one.start_s or 0, one.end_s + 1, rise, one.packets - rise)
-        reached[writer] = packets + rise, one.end_s
+    """Yield what each statement has beyond its counter's earlier ones, with times from 1970."""
+    running = [one for own in stated.values() for one in own if one.start]
+    unplaced = ([one for one in own if not one.start] for own in stated.values())
+    found = (rise for some in (running, *unplaced) for rise in rises(some))
+    drops = (Drop(rise.since_s or 0, rise.reading.end_s + 1, rise.packets, rise.doubtful) for rise in found)
+    return iter(sorted(drops, key=lambda one: (one.end_s, one.start_s, one.packets, one.doubtful)))
 
 
 def _beyond(drop: Drop, unmatched: dict[tuple[bytes, int], _Counted]) -> Drop:

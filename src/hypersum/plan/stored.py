@@ -11,9 +11,10 @@ from typing import Annotated
 from msgspec import DecodeError, Meta, Raw, Struct, msgpack
 from msgspec.structs import replace
 
-from hypersum.capture.census import WITH_TABLE, HourCount, Kind, PieceCensus, largest
+from hypersum.capture.census import WITH_TABLE, HourCount, Kind, PieceCensus
 from hypersum.capture.holes import Holes
 from hypersum.capture.sample import Sample, joined
+from hypersum.capture.statements import bounded
 from hypersum.errors import Corrupt, HypersumError
 from hypersum.periods import DAY_S, WHOLE_DAY, start_s
 
@@ -166,7 +167,7 @@ def pack(pieces: Sequence[Piece], sample: Sample | None = None) -> PackedPieces:
         cut_short=each[-1].cut_short,
         tunnelled=dict(sum((Counter(one.tunnelled) for one in each), Counter())),
         fragments=sum(one.fragments for one in each),
-        stated=largest(statement for one in each for statement in one.stated),
+        stated=bounded(statement for one in each for statement in one.stated),
         misread_form=max(one.misread_form for one in each),
         rule=each[-1].rule,
         mirror=each[-1].mirror,

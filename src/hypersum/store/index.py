@@ -23,7 +23,6 @@ from hypersum.plan.appending import plain_receipts, recorded_before
 from hypersum.plan.compaction import Compaction, renewed
 from hypersum.plan.day import Day, Share, Snapshot
 from hypersum.plan.deleted_files import digests_with, lost_with
-from hypersum.plan.drops import receipts_of_statements
 from hypersum.plan.files import days_in_doubt
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part, ReceiptList
@@ -32,7 +31,7 @@ from hypersum.plan.receipt import VOID, Receipt, Segment
 from hypersum.plan.retraction import barring, left_out, require_not_grown
 from hypersum.plan.stored import Stored
 from hypersum.plan.tracks import notices
-from hypersum.store import equals, layout, retractions, undecodable
+from hypersum.store import equals, layout, retractions, stated, undecodable
 from hypersum.store.catalog import MAX_COMMIT_BYTES
 from hypersum.store.commits import FULL_BYTES, Commits
 from hypersum.store.kept import Capture, KeptCaptures, captures_of
@@ -252,6 +251,10 @@ class DayIndex:
         Its days fall due by `now_s`, if that is given, and not by the clocks of the nodes that took it.
         Offers that share one `judging` leave time for other tasks, even if hundreds are ready at once.
         """
+        if offer.is_copy:
+            check()
+            await self._take_statements(offer.segment, now_s, dry_run=dry_run)
+            return Verdict(has_told=True)
         parts = {name: own async for name, own in paced(offer.segment.by_day(), stride=DAYS_A_TURN)}
         names, judging = list(parts), judging or Stints()
 
@@ -299,10 +302,6 @@ class DayIndex:
         if decision.receipts:
             told = dict(notices(offer.segment, self._ledgers))
             decision = replace(decision, receipts={**decision.receipts, **told})
-        if decision.verdict.ack:
-            ledgers = {name: ledger for name, (day, ledger) in around.items() if not day.off_site}
-            told = dict(receipts_of_statements(offer.segment, ledgers, decision.receipts))
-            decision = replace(decision, receipts={**decision.receipts, **told})
         epoch = self.commits.head.commit + 1
         receipts = {
             name: replace(new, epoch=max(new.epoch, epoch)) for name, new in decision.receipts.items()
@@ -338,9 +337,19 @@ class DayIndex:
         for name in sorted(days) if decision.verdict.ack else ():
             puts |= self.equals.note(name, around[name][1], offer.segment)
         self._stage(list(map(self.day, decision.receipts)), puts)
+        if decision.verdict.ack:
+            await self._take_statements(offer.segment, now_s)
         return (
             replace(decision.verdict, lacking=(*sorted(away),)) if decision.verdict.ack else decision.verdict
         )
+
+    async def _take_statements(self, segment: Segment, now_s: float, *, dry_run: bool = False) -> None:
+        for name, new in () if dry_run else (await stated.receipts_for(self, segment)).items():
+            new = replace(new, epoch=max((day := self.day(name)).deleted, self.commits.head.commit + 1))
+            self._ledgers[name].append(new)
+            self.remember(day := day.received(0, now_s or segment.received_s))
+            self.edits[name] += 1
+            self._stage([day], {layout.receipt_key(name, day.receipts): records.encode(new)})
 
     async def take_appends(
         self,

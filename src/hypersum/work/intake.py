@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from hypersum.capture.census import WITH_TABLE, Kind
 from hypersum.capture.old_digest import read_head
-from hypersum.errors import Refused, Unavailable
+from hypersum.errors import Copy, Refused, Unavailable
 from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.receipt import Ack, Segment
 from hypersum.plan.stored import CAPTURES
@@ -65,7 +65,12 @@ async def admit(
             unreadable = verdict.relatives
             continue
         if verdict.suspicion:
-            findings = await inquiry.answer(segment, verdict.suspicion)
+            try:
+                findings = await inquiry.answer(segment, verdict.suspicion)
+            except Copy:
+                if any(one.packets for one in segment.census.stated):  # A merge of it may have none.
+                    await offer(Offer(segment, is_copy=True))
+                raise
         jobs = [
             Recount(replace(segment, holes=holes), index, skip, kinds)
             for index, skip, holes in verdict.recounts

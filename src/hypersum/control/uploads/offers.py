@@ -45,7 +45,7 @@ _Decided = Verdict | _Taken | Admitted | Exception
 def _rests_on_catalog(answer: _Decided) -> bool:
     """What a refusal says of the counted files must be current, and must last. A suspicion may end in one."""
     if isinstance(answer, Verdict):
-        return bool(answer.ack or answer.suspicion)
+        return bool(answer.ack or answer.suspicion or answer.has_told)
     return bool(answer.places) if isinstance(answer, _Taken) else isinstance(answer, Refused)
 
 
@@ -202,6 +202,6 @@ class Offers:
             return Admitted(Verdict(), self.term.witness, *found.args)
         finally:
             self._taps.heard(segment.tap, segment if verdict and verdict.ack else None)
-        if verdict.ack:
+        if verdict.ack or verdict.has_told:
             self._on_acks([segment], segment.days)
         return verdict

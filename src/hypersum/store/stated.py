@@ -1,0 +1,39 @@
+"""Gives days the drops that an upload states, in receipts of statements: see `plan/drops.py`."""
+
+from contextlib import suppress
+from typing import TYPE_CHECKING
+
+from hypersum.errors import HypersumError
+from hypersum.plan import drops
+from hypersum.plan.receipt import Receipt, Segment
+
+if TYPE_CHECKING:
+    from hypersum.store.index import DayIndex
+
+
+async def receipts_for(index: "DayIndex", segment: Segment) -> dict[str, Receipt]:
+    """Return them by day, with nothing having waited since they were judged.
+
+    A day beside its own only makes a bound tighter, so one whose receipts can't be read is passed over.
+    """
+    if not any(one.packets for one in segment.census.stated):
+        return {}
+
+    def is_open(name: str) -> bool:
+        day = index.day(name)
+        # A file's packets come first, so a day without any has been deleted since, or has barred the file.
+        return not day.off_site and bool(day.receipts or not segment.end)
+
+    own, unread = drops.days_told_by(segment), set[str]()
+    while True:
+        ledgers = {name: ledger for name in own if is_open(name) and (ledger := index.loaded(name))}
+        beside = [name for name in drops.days_beside(segment, ledgers) if index.day(name).receipts]
+        wanted = [name for name in (*own, *beside) if is_open(name) and name not in unread]
+        if not (missing := [name for name in wanted if not index.is_loaded(name)]):
+            break
+        with suppress(*[HypersumError] * (missing[0] not in own)):
+            unread.add(missing[0])
+            await index.ledger(missing[0])
+            unread.remove(missing[0])
+    ledgers = {name: ledger for name in wanted if (ledger := index.loaded(name))}
+    return dict(drops.receipts_of_statements(segment, ledgers))
