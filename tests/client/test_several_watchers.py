@@ -296,18 +296,25 @@ def test_a_ledgers_sign_off_does_not_outlast_a_deletion_or_a_withdrawal(hosts, p
     assert not is_signed(one, past_day)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W1113: neither has all of the tap's files")
-def test_a_deleted_day_is_signed_off_once_each_ledger_has_sent_its_files_again(hosts, past_day):
-    for is_again in False, True:
-        for seed, host in enumerate(hosts):
-            host.work(Capture(start_s(past_day) + 100, seed=seed))
-            with host.inside():
-                send(Sender(host.link, host.tap), [host.folder / "spool"])
-            host.work()
-        if not is_again:
-            host.link.publish(past_day)
-            host.link.call(api.Delete(past_day), busy_s=60)
-    assert is_signed(host, past_day)
+@pytest.mark.parametrize("second", ["its own file", "the first's file", "nothing"])
+def test_a_deleted_day_is_signed_off_once_each_ledger_has_sent_its_files_again(hosts, past_day, second):
+    def bring(host, seed):
+        host.work(Capture(start_s(past_day) + 100, seed=seed))
+        with host.inside():
+            send(Sender(host.link, host.tap), [host.folder / "spool"])
+        host.work()
+
+    one, two = hosts
+    bring(one, 0)
+    if second == "the first's file":
+        bring(two, 0)
+    bring(two, 1)
+    one.link.publish(past_day)
+    one.link.call(api.Delete(past_day), busy_s=60)
+    bring(one, 0)
+    two.work() if second == "nothing" else bring(two, int(second == "its own file"))
+    one.work()  # The cluster asks it again.
+    assert is_signed(one, past_day) == (second == "its own file")
 
 
 def test_a_host_with_a_copy_of_anothers_state_folder_signs_for_itself(hosts, past_day):

@@ -6,6 +6,8 @@ from xxhash import xxh3_64_intdigest
 
 from hypersum.plan.receipt import Receipt, Segment
 
+DIGESTS = 2**63
+
 
 def file_key(segment: Segment) -> bytes:
     """Return what a file is known by as it grows. One packet won't do: files may begin with equal fillers."""
@@ -35,7 +37,7 @@ def lost_with(before: dict[str, tuple[int, int]], receipts: Sequence[Receipt]) -
 
 def digest_with(before: int, beginning: str, length: int, times: int = 1) -> int:
     """Add a file to a digest that no order changes. It begins with its `head` and its `start`, in hex."""
-    return (before + times * xxh3_64_intdigest(f"{beginning}+{length}".encode())) % 2**63
+    return (before + times * xxh3_64_intdigest(f"{beginning}+{length}".encode())) % DIGESTS
 
 
 def digests_with(before: dict[str, int], receipts: Sequence[Receipt]) -> dict[str, int]:

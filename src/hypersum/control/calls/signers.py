@@ -4,16 +4,21 @@ A ledger becomes a `Signer` with its watcher's first report, and stays one while
 by an operator's word, or when another has all its folders and it knows of no file that has left those.
 """
 
+from collections.abc import Mapping
+from typing import TypeVar
+
 from msgspec.structs import replace
 
 from hypersum.control.calls.days import Days
 from hypersum.control.state.term import Term
 from hypersum.errors import NotFound
+from hypersum.plan.deleted_files import DIGESTS
 from hypersum.protocol import api
 from hypersum.store.index import DayIndex
 
 MOST_SIGNERS = 64  # Of one tap.
 KEPT_DAYS = 64  # That some of them have signed. An older one needs `send --done`.
+Part = TypeVar("Part", api.PartlySigned, api.Refill)
 
 
 def with_signer(signers: tuple[api.Signer, ...], new: api.Signer) -> tuple[api.Signer, ...]:
@@ -49,11 +54,28 @@ class Signers:
         part = tap.partly_signed.get(call.day, api.PartlySigned(day.last_deletion))
         if part.signers:  # The first has shown that a deleted day's files are back.
             call = replace(call, resent=None)
+        elif self._is_refilled_together(tap, call):
+            call, tap = replace(call, resent=None), self._current(self._taps[call.tap])
         part = replace(part, signers=tuple(sorted({*part.signers, call.ledger})))
         awaited = tap.awaited_for(part) if call.ledger and call.tap not in day.signed_off else []
         self._days.sign_off(call, is_last=not awaited)
         self._put(replace(tap, partly_signed=tap.partly_signed | {call.day: part}) if awaited else tap)
         return [one.host for one in awaited] or None
+
+    def _is_refilled_together(self, tap: api.Tap, call: api.SignOff) -> bool:
+        """Note what a ledger has sent again, and return whether the ledgers' files are just the lost ones.
+
+        Their digests add up. A file that two of them have sent is in the sum twice, so it can hide no lack.
+        """
+        day, ledgers = self._index.day(call.day), {one.id for one in tap.signers}
+        if not (day.last_deletion and call.resent and call.resent_digest and {call.ledger} < ledgers):
+            return False
+        before = tap.refills.get(call.day, api.Refill(day.last_deletion)).files
+        files = {name: own for name, own in before.items() if name in ledgers}
+        files[call.ledger] = call.resent, call.resent_digest
+        self._put(replace(tap, refills=tap.refills | {call.day: api.Refill(day.last_deletion, files)}))
+        count, digest = map(sum, zip(*files.values(), strict=True))
+        return not day.lacks_files(call.tap, count, 0, digest % DIGESTS)
 
     async def withdraw(self, call: api.WithdrawSignOff) -> None:
         await self._days.withdraw_sign_off(call)
@@ -69,17 +91,16 @@ class Signers:
 
     def _current(self, tap: api.Tap) -> api.Tap:
         """Return it without the days that have been signed off or deleted since."""
-        days = (
-            (self._index.day(name), part) for name, part in sorted(tap.partly_signed.items())[-KEPT_DAYS:]
-        )
-        return replace(
-            tap,
-            partly_signed={
+
+        def current(parts: Mapping[str, Part]) -> dict[str, Part]:
+            days = ((self._index.day(name), part) for name, part in sorted(parts.items())[-KEPT_DAYS:])
+            return {
                 day.day: part
                 for day, part in days
                 if part.life == day.last_deletion and tap.name not in day.signed_off
-            },
-        )
+            }
+
+        return replace(tap, partly_signed=current(tap.partly_signed), refills=current(tap.refills))
 
     def _put(self, tap: api.Tap) -> api.Tap:
         """Store it, and sign off the days that wait for nobody any more."""

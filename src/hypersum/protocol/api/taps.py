@@ -64,6 +64,13 @@ class PartlySigned(Struct, frozen=True):
     signers: tuple[str, ...] = ()
 
 
+class Refill(Struct, frozen=True):
+    """What a tap's ledgers have sent again of one life of a deleted day, while none has sent all."""
+
+    life: int
+    files: dict[str, tuple[int, int]] = {}  # By ledger: how many, and their digest.
+
+
 class Watcher(Struct, frozen=True):
     """What a `send --watch` says of itself and of one tap."""
 
@@ -108,6 +115,7 @@ class Tap(Struct, frozen=True):
     watchers: tuple[Watcher, ...] = ()  # Only in the reply to `ListTaps`.
     signers: tuple[Signer, ...] = ()
     partly_signed: dict[str, PartlySigned] = {}  # By day.
+    refills: dict[str, Refill] = {}  # The same.
 
     @property
     def is_set(self) -> bool:
@@ -125,6 +133,7 @@ class Tap(Struct, frozen=True):
             watchers=(),
             signers=own.signers,
             partly_signed=own.partly_signed,
+            refills=own.refills,
         )
 
     def days_waiting_for(self, signer: Signer) -> list[str]:
