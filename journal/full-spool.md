@@ -25,6 +25,6 @@ The first rule let the largest closed, acknowledged file of a full disk go at on
 
 ## What is left
 
-A pause that is too short for a gap is told to no reader ([W1102](bugs/W1102.md)).
+A pause may be too short for a gap, so the recorder states it in a file of its own ([W1102](bugs/W1102.md)).
 
 With libpcap 1.10.1, by its source, tcpdump goes on writing after a torn record if room returns before the next look. That file would be refused, and hold its day. This was not run.

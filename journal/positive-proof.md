@@ -13,7 +13,17 @@ About twenty bugs of the taps had one cause: what a watcher couldn't see was tak
 
 The proofs beside a claim are digests of eight bytes, written in place with 4 KiB to spare. Replacing the list would need room, so two clusters on a full spool would wait for each other for ever. A watcher fills the list only once another has asked, so a tap of one cluster pays 4 KiB and the listing of three names.
 
-A lock in that folder would show exactly whether a watcher runs, but it would keep the disk from being unmounted. So a watcher renews its claim's time, and only `--take-over` goes by that.
+A lock in every such folder would show exactly whether a watcher runs, but it would keep the disk from being unmounted. So a watcher renews its claim's time, and only `--take-over` goes by that.
+
+### Where no file can be posted
+
+| Case | Option | Verdict |
+| --- | --- | --- |
+| [A read-only mount](bugs/W1112.md) | Refuse to start | A tap with one cluster needs no claim |
+| | A socket in the abstract namespace | Containers have networks of their own |
+| | Locks on bytes of the folder | **Chosen.** They need no right to write, and belong to the inode. A writing watcher makes the claim last |
+| [Thousands of inner folders](bugs/W1106.md) | A hidden folder in each | 16 KiB and a listing in each scan for each, and no emptied one could be removed |
+| | An attribute on each | **Chosen.** It only has to keep the files until the proofs are posted |
 
 ## Who must sign
 
@@ -25,7 +35,7 @@ A ledger is named by its host and a random word in its state folder, since a clo
 
 ## What stays a premise
 
-- A watcher with a read-only mount and a state folder of its own can leave its claim nowhere ([W1112](bugs/W1112.md)).
+- A watcher with a read-only mount and a state folder of its own leaves no lasting claim until a writing one has run beside it ([W1112](bugs/W1112.md)).
 - A watcher that has never started claims nothing, and one that has never reached the cluster isn't waited for.
 - A lost state folder takes along the holds that its watcher hadn't reported.
 - The other cluster's proof is its last acknowledgement. It isn't asked again at the removal.

@@ -35,3 +35,21 @@ which we know of no Ethernet hardware to carry. A limit of 9,216 would find more
 Three earlier turns were too noisy to tell anything, from 23 to 45 for either build.
 
 A first version tested for merged packets in the plain loop, and took 24 to 25 ns for pcap against 22 to 23. Now such a packet leaves that loop by a test that it already had.
+
+## One rule
+
+Testers found eight wrong or missing caveats, from [U1003](bugs/U1003.md) to [U1009](bugs/U1009.md), and [V1007](bugs/V1007.md). Most came from keeping only a writer's largest count, and from guessing where a count began.
+Now what a counter gains between two readings was dropped between them. That is certain only if the readings give their start and none has fallen. The rejected options were weighed by reasoning.
+
+| Question | Option | Verdict |
+| --- | --- | --- |
+| Counts without a start | Their rises are certain | Two writers' files in turn, which say 1,000, 5 and 1,000, would give 995 drops that never happened |
+| | They are all upper bounds | Chosen |
+| A count that falls | It has wrapped, so later rises are certain | Two writers that began in the same second look the same |
+| | It goes on as an upper bound | Chosen |
+| A counter's value at midnight | Readers open the day before too | Every query would pay, and a day's caveat would change when another is deleted |
+| | The day takes it in a receipt of statements | Chosen. A day that lacks it only says "up to" |
+| [A recorder's pause](bugs/W1102.md) | The watcher reports it | A new record, which `build`, `send` and an outage would all miss |
+| | A file with no packets states it | Chosen |
+
+A first version of the build left days unpublished that had been told only of drops, since it went by acknowledgements.

@@ -10,7 +10,7 @@ from hypersum.errors import Copy
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
 from tests.support.analysis.commands import run
-from tests.support.capture.drops import Writer, dropped
+from tests.support.capture.drops import Writer, caveat, dropped
 from tests.support.client.live import next_day, tap  # noqa: F401
 
 
@@ -67,6 +67,18 @@ def test_a_day_that_has_only_a_pause_is_published_and_takes_packets_later(tap): 
         assert run(tap.store, line.format(tap.day)).exit_code == 0, line
     tap.link.upload("east", "a.pcapng", Writer().packets(tap.noon_s - 900).data)
     assert told(tap, tap.day) == {"east": (0, 80)} and tap.link.call(api.GetDay(tap.day)).packets == 200
+
+
+def test_a_pause_hides_no_gap_of_a_tap_that_has_sent_nothing_else(tap):  # noqa: F811
+    day, noon_s = next_day(tap.day), tap.noon_s + DAY_S
+    tap.link.upload("east", "a.pcapng", Writer().packets(tap.noon_s).data)
+    tap.link.publish(tap.day)
+    write_pause(path := tap.folder / "pause.pcapng", Moment(noon_s, 0), Moment(noon_s + 1, 80))
+    tap.link.upload("east", path.name, path.read_bytes())
+    tap.link.upload("west", "b.pcapng", Writer().packets(start_s(day), 600, step_s=144).data)
+    assert told(tap, day) == {"east": (0, 80)} and caveat(tap.store, day, "gaps").taps == ("east",)
+    for line in "verify {} --deep", "taps {}", "drill {} --by tap", "stats {} --tap west", "rebuild {}":
+        assert run(tap.store, line.format(day)).exit_code == 0, line
 
 
 def test_a_copy_that_is_turned_away_tells_its_drops(tap):  # noqa: F811

@@ -22,6 +22,7 @@ from hypersum.plan import records
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Drop
 from hypersum.plan.receipt import Receipt, Segment
+from hypersum.plan.stopped_taps import day_after, day_before
 from hypersum.plan.stored import Piece, pack
 
 HOUR_S = 3600
@@ -44,7 +45,7 @@ def statements_of(segment: Segment) -> tuple[Statement, ...]:
 def days_told_by(segment: Segment) -> list[str]:
     """Return those of its file's packets. A file that has none tells the days in which it begins and ends."""
     if stated := () if segment.end else segment.census.stated:
-        return sorted({day_of(one.end_s // HOUR_S) for one in (stated[0], stated[-1])})
+        return sorted({day_of(one.end_s // HOUR_S) for one in (stated[0], stated[-1]) if one.end_s >= DAY_S})
     return sorted({*segment.days, *dict(segment.parent.days if segment.parent else ())})
 
 
@@ -63,8 +64,7 @@ def days_beside(segment: Segment, ledgers: Mapping[str, Ledger]) -> list[str]:
     is_older = any(
         (one.start_s or 0) < midnight and (one.start, one.interface) not in known for one in running
     )
-    following = day_of((start_s(max(ledgers)) + DAY_S) // HOUR_S)
-    return [day_of(midnight // HOUR_S - 1), following] if is_older else [following]
+    return [day_before(first)] * is_older + [day_after(max(ledgers))]
 
 
 def receipts_of_statements(segment: Segment, ledgers: Mapping[str, Ledger]) -> Iterator[tuple[str, Receipt]]:

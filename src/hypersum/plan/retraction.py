@@ -134,11 +134,14 @@ def require_separable(day: Day, ledger: Ledger, files: Collection[Retracted]) ->
         )
 
 
-def require_unretracted(segment: Segment, day: Day, files: Iterable[Retracted]) -> None:
+def require_unretracted(offer: Offer, day: Day, files: Iterable[Retracted]) -> None:
     """Turn away a retracted file. One that begins like it waits while the day still has that."""
+    segment = offer.segment
     for file in (file for file in files if file.stands and file.begins_like(segment)):
         undo = _undoing(day.day, file)
-        if segment.tap == file.tap and segment.identity in file.identities and not segment.parent:
+        is_same = segment.tap == file.tap and segment.identity in file.identities and not segment.parent
+        begins_so = offer.identities.get(file.end) == file.identities[-1]
+        if is_same or (begins_so and _may_be_all_in(day.day, segment, file)):
             raise Copy(f"it has been retracted from {day.day}, so it is left out. {undo} lets it in again")
         if segment.tap == file.tap and file.has_name(segment.name) and segment.identity not in file.spared:
             raise Refused(
@@ -149,9 +152,22 @@ def require_unretracted(segment: Segment, day: Day, files: Iterable[Retracted]) 
             raise Busy(f"it begins like {file.tap}/{file.name}, which is being retracted from {day.day}")
 
 
-def barring(
-    segment: Segment, days: Iterable[tuple[Day, Iterable[Retracted]]]
-) -> tuple[Copy | None, set[str]]:
+def _may_be_all_in(day: str, segment: Segment, file: Retracted) -> bool:
+    """Whether it may be all of a followed file, and have no more in that day than was retracted."""
+    is_longer = not segment.parent and 0 < file.end < segment.end and segment.identity not in file.spared
+    is_alike = segment.tap == file.tap and file.has_name(segment.name) and file.begins_like(segment)
+    if not (file.stands and is_longer and is_alike and day in segment.days):
+        return False
+    return sum(hour.packets for hour in segment.within(day).census.hours) == file.packets
+
+
+def identity_for_barring(offer: Offer, days: Iterable[tuple[Day, Iterable[Retracted]]]) -> int:
+    """Return after how many packets `barring` needs the upload's identity, or 0."""
+    ends = (file.end for day, files in days for file in files if _may_be_all_in(day.day, offer.segment, file))
+    return next((end for end in ends if end not in offer.identities), 0)
+
+
+def barring(offer: Offer, days: Iterable[tuple[Day, Iterable[Retracted]]]) -> tuple[Copy | None, set[str]]:
     """If an upload is a retracted file, return why it is left out, and the days that have barred it.
 
     The others are yet to say whether they lack it. A followed file's first day knows only a beginning of it.
@@ -159,7 +175,7 @@ def barring(
     errors = dict[str, Refused]()
     for day, files in days:
         try:
-            require_unretracted(segment, day, files)
+            require_unretracted(offer, day, files)
         except Refused as error:
             errors[day.day] = error
     copy = next((error for error in errors.values() if isinstance(error, Copy)), None)

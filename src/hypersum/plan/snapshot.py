@@ -106,6 +106,8 @@ def tap_hours(receipts: Iterable[Receipt], base: Mapping[str, TapHours] = {}) ->
     packets = defaultdict(lambda: [0] * 24, {tap: list(hours.packets) for tap, hours in base.items()})
     files = Counter({tap: hours.files for tap, hours in base.items()})
     for receipt in (receipt for receipt in receipts if receipt is not VOID):
+        if not receipt.segment.end and receipt.segment.census.stated:
+            continue  # A tap that has told only of drops is still missing from the day.
         files[receipt.tap] += _begins(receipt)
         hours = packets[receipt.tap]
         for hour in receipt.hours:

@@ -28,7 +28,7 @@ from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part, ReceiptList
 from hypersum.plan.offers import stray_days
 from hypersum.plan.receipt import VOID, Receipt, Segment
-from hypersum.plan.retraction import barring, left_out, require_not_grown
+from hypersum.plan.retraction import barring, identity_for_barring, left_out, require_not_grown
 from hypersum.plan.stored import Stored
 from hypersum.plan.tracks import notices
 from hypersum.store import equals, layout, retractions, stated, undecodable
@@ -279,7 +279,10 @@ class DayIndex:
                     continue
                 check()
                 asked = () if offer.restored else (*names, *offer.chain_days)
-                copy, barred = barring(offer.segment, ((self.day(n), self.retractions.of(n)) for n in asked))
+                words = [(self.day(name), list(self.retractions.of(name))) for name in asked]
+                if count := identity_for_barring(offer, words):
+                    return Verdict(wants_identity=count)
+                copy, barred = barring(offer, words)
                 require_parent(offer, self._ledgers)
                 away = self._passed_over(offer, names) | barred
                 if copy and all(name in away or self.day(name).off_site for name in names):
