@@ -18,7 +18,7 @@ libpcap's DAG reader shows which ERF types have a colour in place of the loss co
 | **Chosen:** packets' counts go in their hours, and a statement tells its rise over those with the same start | Shared beginnings, appends, pieces and compaction need no rule of their own. A count across midnight is only "up to" |
 
 Closing statistics often come with no new packet, so their upload is equal to what the day has. The day then takes a receipt with no packets, head or bytes,
-which rounds and archives carry like any other. The watcher sends such a tail once the file is closed. A restore that merges two histories drops the loser's receipts of this kind.
+which rounds and archives carry like any other. The watcher sends such a tail once the file is closed. A restore that merges two histories keeps those of both.
 
 **Merged packets.** No capture records its link's MTU, and a handshake's segment size would need state for each flow. So only frames of over 16,384 bytes count,
 which we know of no Ethernet hardware to carry. A limit of 9,216 would find more, but would accuse links with larger jumbo frames.

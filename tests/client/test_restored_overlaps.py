@@ -1,12 +1,15 @@
 """A restore counts every file that either history acknowledged, and only a shared beginning once."""
 
 from collections import Counter
+from functools import partial
 from unittest.mock import patch
 
 import pytest
 
 from hypersum.control.restore.reoffer import Orphans
+from hypersum.deploy.pauses import Moment, write_pause
 from hypersum.errors import Unavailable
+from hypersum.plan.drops import Remarks
 from tests.capture import wire
 from tests.client.copies import DAYS, Pieces, with_days
 from tests.support.client.links import HOUR_US, NOON_US, US, link
@@ -53,6 +56,23 @@ def test_a_beginning_that_both_histories_took_counts_once():
     async def scenario(days):
         await fork(days, main=[link(1200)[:800]], side=[link(1200)[:300], link(1200)])
         await require_restored(days, link(1200))
+
+    with_days(scenario)
+
+
+def test_the_pauses_that_either_history_was_told_of_stay(tmp_path):
+    def pause(packets):
+        write_pause(path := tmp_path / "pause", Moment(NOON_US / US, 0), Moment(NOON_US / US + 1, packets))
+        return path.read_bytes()
+
+    async def scenario(days):
+        both = partial(days.send, pause(100))
+        main, side = partial(days.send, pause(1)), partial(days.send, pause(20))
+        await fork(days, main=[link(200), both, main], side=[side, both])
+        await require_restored(days, link(200))
+        [day] = days.index.days
+        [[drop]] = Remarks().adding(day, (await days.index.ledger(day)).receipts).drops.values()
+        assert drop.doubtful == 121
 
     with_days(scenario)
 

@@ -417,9 +417,7 @@ def test_a_restore_takes_no_equal_file_that_only_the_other_history_knew_of():
     simulate(scenario(), 0)
 
 
-@pytest.mark.parametrize(
-    "days", [2, pytest.param(1, marks=pytest.mark.xfail(reason="X1103: that day knows only its beginning"))]
-)
+@pytest.mark.parametrize("days", [2, 1])
 def test_a_file_that_was_followed_past_midnight_is_left_out_once_its_days_have_retracted_it(tmp_path, days):
     file = file_of(40, start_s=86400 - 150, packets=300, cells=5)
 

@@ -67,18 +67,14 @@ def days_beside(segment: Segment, ledgers: Mapping[str, Ledger]) -> list[str]:
     return [day_before(first)] * is_older + [day_after(max(ledgers))]
 
 
-def receipts_of_statements(segment: Segment, ledgers: Mapping[str, Ledger]) -> Iterator[tuple[str, Receipt]]:
-    """Yield one for each of these days whose drops an upload changes, beyond what its receipts state.
+def new_statements(segment: Segment, ledgers: Mapping[str, Ledger]) -> Iterator[tuple[str, Segment]]:
+    """Yield the segment of a receipt of statements for each of these days whose drops an upload changes.
 
     `ledgers` has its own days and `days_beside`. The day before its own is only read.
     """
     stated, days = statements_of(segment), days_told_by(segment)
-    # All files without packets have one identity. A restore may offer a receipt of statements.
-    file = (
-        segment.file
-        if segment.end or segment.start
-        else records.digest(records.encode((segment.tap, stated)))
-    )
+    # All files without packets have one identity.
+    file = segment.file if segment.end else records.digest(records.encode((segment.tap, stated)))
     running = [one for ledger in ledgers.values() for one in _readings(segment, ledger)]
     for name, ledger in sorted(item for item in ledgers.items() if item[0] >= days[0]):
         midnight = start_s(name)
@@ -99,7 +95,7 @@ def receipts_of_statements(segment: Segment, ledgers: Mapping[str, Ledger]) -> I
             census = PieceCensus(0, 0, identity, b"", file, (), {}, False, {}, stated=news)
             tap = own[0].tap if own else segment.tap  # The one whose packets they are.
             labels = segment.upload, tap, segment.name, segment.received_s
-            yield name, Receipt(Segment(*labels, pack([Piece(0, 0, census, ())])), 0, 0, (), ())
+            yield name, Segment(*labels, pack([Piece(0, 0, census, ())]))
 
 
 class _Counted(NamedTuple):

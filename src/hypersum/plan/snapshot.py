@@ -89,6 +89,8 @@ def has_tap_hours(taps: Mapping[str, TapHours], receipts: Sequence[Receipt]) -> 
     """Releases before 0.6.0 counted a file for each longer copy and for no append. Rounds add to that."""
     own, most = tap_hours(receipts), Counter(r.tap for r in receipts if not r.segment.parent or _begins(r))
     least = Counter(r.tap for r in receipts if r is not VOID and not r.segment.parent and _begins(r))
+    # Release 0.10.0 also listed a tap that had only told of drops.
+    taps = {tap: hours for tap, hours in taps.items() if tap in own or not most[tap] or any(hours.packets)}
     return own.keys() == taps.keys() and all(
         own[tap].packets == hours.packets and least[tap] <= hours.files <= most[tap]
         for tap, hours in taps.items()

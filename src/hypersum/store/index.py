@@ -347,12 +347,18 @@ class DayIndex:
         )
 
     async def _take_statements(self, segment: Segment, now_s: float, *, dry_run: bool = False) -> None:
-        for name, new in () if dry_run else (await stated.receipts_for(self, segment)).items():
-            new = replace(new, epoch=max((day := self.day(name)).deleted, self.commits.head.commit + 1))
-            self._ledgers[name].append(new)
-            self.remember(day := day.received(0, now_s or segment.received_s))
-            self.edits[name] += 1
-            self._stage([day], {layout.receipt_key(name, day.receipts): records.encode(new)})
+        for name, new in () if dry_run else (await stated.news_of(self, segment)).items():
+            self.append_statements(name, new, now_s)
+
+    def append_statements(self, name: str, segment: Segment, now_s: float = 0) -> None:
+        """Give a day whose ledger is loaded a receipt of statements."""
+        day = self.day(name)
+        self._ledgers[name].append(
+            new := Receipt(segment, max(day.deleted, self.commits.head.commit + 1), 0, (), ())
+        )
+        self.remember(day := day.received(0, now_s or segment.received_s))
+        self.edits[name] += 1
+        self._stage([day], {layout.receipt_key(name, day.receipts): records.encode(new)})
 
     async def take_appends(
         self,

@@ -5,14 +5,14 @@ from typing import TYPE_CHECKING
 
 from hypersum.errors import HypersumError
 from hypersum.plan import drops
-from hypersum.plan.receipt import Receipt, Segment
+from hypersum.plan.receipt import Segment
 
 if TYPE_CHECKING:
     from hypersum.store.index import DayIndex
 
 
-async def receipts_for(index: "DayIndex", segment: Segment) -> dict[str, Receipt]:
-    """Return them by day, with nothing having waited since they were judged.
+async def news_of(index: "DayIndex", segment: Segment) -> dict[str, Segment]:
+    """Return those receipts' segments by day, with nothing having waited since they were judged.
 
     A day beside its own only makes a bound tighter, so one whose receipts can't be read is passed over.
     """
@@ -36,4 +36,4 @@ async def receipts_for(index: "DayIndex", segment: Segment) -> dict[str, Receipt
             await index.ledger(missing[0])
             unread.remove(missing[0])
     ledgers = {name: ledger for name in wanted if (ledger := index.loaded(name))}
-    return dict(drops.receipts_of_statements(segment, ledgers))
+    return dict(drops.new_statements(segment, ledgers))

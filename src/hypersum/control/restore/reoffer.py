@@ -194,7 +194,8 @@ class Orphans:
         return [
             _Orphan(key, r.segment, at < expired, r.other_days, bool(r.compacts_from))
             for at, r in enumerate(receipts)
-            if r.segment.days and (not words or any(word.includes(r.segment) for word in needed))
+            if r.segment.days or (r.segment.census.stated and not r.segment.end)
+            if (not words or any(word.includes(r.segment) for word in needed))
             if (r.epoch >= least and at >= had) or (at >= expired and await self._may_heal(r))
         ]
 
@@ -214,11 +215,15 @@ class Orphans:
 
     async def _admit(self, orphan: _Orphan) -> None:
         segment, index = orphan.segment, self._index
-        [day] = segment.days
+        [day] = segment.days or [_day_of(orphan.record)]
         words = (word for word in index.retractions.standing(day) if word.includes(segment))
         if any(not index.equals.need(day, word) for word in words):
             return
         at = (ledger := await index.ledger(day)).index_of(segment.key)
+        if not segment.days:  # It has only statements.
+            if at is None and not index.day(day).off_site:
+                index.append_statements(day, segment)
+            return
         # One that the day has already may have healed a loss, so its bytes must not be dropped.
         other_bytes = at is not None and ledger.receipts[at].segment.upload != segment.upload
         if at is not None and not (other_bytes and await self._pieces.is_whole(segment)):
