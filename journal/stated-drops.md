@@ -52,4 +52,5 @@ Now what a counter gains between two readings was dropped between them. That is 
 | [A recorder's pause](bugs/W1102.md) | The watcher reports it | A new record, which `build`, `send` and an outage would all miss |
 | | A file with no packets states it | Chosen |
 
+A file of 5,000 statistics that fall in turn took 4.6 s of CPU while each was thinned at once, against 0.16 s before. So they are thinned in batches.
 A first version of the build left days unpublished that had been told only of drops, since it went by acknowledgements.

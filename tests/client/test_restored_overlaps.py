@@ -1,7 +1,6 @@
 """A restore counts every file that either history acknowledged, and only a shared beginning once."""
 
 from collections import Counter
-from functools import partial
 from unittest.mock import patch
 
 import pytest
@@ -10,6 +9,7 @@ from hypersum.control.restore.reoffer import Orphans
 from hypersum.deploy.pauses import Moment, write_pause
 from hypersum.errors import Unavailable
 from hypersum.plan.drops import Remarks
+from hypersum.work.intake import admit
 from tests.capture import wire
 from tests.client.copies import DAYS, Pieces, with_days
 from tests.support.client.links import HOUR_US, NOON_US, US, link
@@ -66,9 +66,10 @@ def test_the_pauses_that_either_history_was_told_of_stay(tmp_path):
         return path.read_bytes()
 
     async def scenario(days):
-        both = partial(days.send, pause(100))
-        main, side = partial(days.send, pause(1)), partial(days.send, pause(20))
-        await fork(days, main=[link(200), both, main], side=[side, both])
+        def told(packets):
+            return lambda: admit(days.segment_of(pause(packets)), days.pieces, days.index.offer)
+
+        await fork(days, main=[link(200), told(100), told(1)], side=[told(20), told(100)])
         await require_restored(days, link(200))
         [day] = days.index.days
         [[drop]] = Remarks().adding(day, (await days.index.ledger(day)).receipts).drops.values()

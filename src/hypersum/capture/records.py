@@ -41,7 +41,7 @@ from hypersum.capture.framing import (
     Stop,
     Trust,
 )
-from hypersum.capture.statements import bounded
+from hypersum.capture.statements import MOST_STATEMENTS, bounded
 from hypersum.capture.streams import without_zeros
 from hypersum.capture.window import Position, Window
 from hypersum.errors import Refused
@@ -146,7 +146,7 @@ class Records:
         self.left_over = 0  # The bytes at the file's end that are no whole record.
         self.sure = b""  # The identity before the last packet, if that one's payload may be overwritten.
         self.before_last = Position()  # Before the last record.
-        self.stated: tuple[Statement, ...] = ()  # Since its bookmark.
+        self._stated = list[Statement]()
         self.may_grow = False  # Whether the file's writer may yet fill in the zeros at its end.
 
     @property
@@ -215,7 +215,9 @@ class Records:
         elif stop == _STATISTICS:
             block = bytes(self.data[self.at : self.at + size])
             if statement := read_statement(block, self.framing, window.latest_s):
-                self.stated = bounded((*self.stated, statement))
+                self._stated.append(statement)
+                if len(self._stated) > 4 * MOST_STATEMENTS:  # So few steps are spent on each.
+                    self._stated = [*self.stated]
             self.at += size
         elif stop == Stop.NO_WIRE_LENGTH:
             self.misread_form = self.misread_form or _NO_WIRE_LENGTH
@@ -224,6 +226,11 @@ class Records:
             if judged or len(tail := self.data[self.at :]) > MAX_TEXT_BYTES or not is_text(bytes(tail[:12])):
                 raise self.refusal(self._explain(Stop(stop), size, link))
             self._needed = MAX_TEXT_BYTES + 1  # It may be text to the end.
+
+    @property
+    def stated(self) -> tuple[Statement, ...]:
+        """The statements since its bookmark."""
+        return bounded(self._stated)
 
     def fill(self, window: Window, packets: int) -> None:
         """Append until the window has `packets`, or for as long as the chunk lasts."""
