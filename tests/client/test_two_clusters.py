@@ -347,6 +347,12 @@ def test_a_read_only_watchers_claim_outlasts_it_once_any_other_has_seen_it(sites
     assert sites.rotate(0) == ["3.pcap"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W1112: it has left no trace")
+def test_files_stay_for_a_read_only_watcher_that_no_other_has_seen(sites, reading):
+    reading(stops=True)
+    assert len(sites.rotate(3)) == 3
+
+
 def test_files_stay_for_the_archive_of_a_read_only_watcher(sites, reading):
     watcher = reading(until_archived=True)
     sites.rotate(3)
