@@ -37,7 +37,7 @@ KEEP_AFTER_S = 2.0
 # than a close to add, it waits for such a gap between them, but for no longer than twice that.
 SIGNING_S = 3.0
 CLOSING_S = 60.0  # No tile is merged for this long after a sign-off.
-# While the nodes are saturated, background rounds rest until half a step is waiting, for up to so long. A few
+# While the nodes are saturated, background rounds rest until a step is waiting, for up to so long. A few
 # large rounds cost less than many small ones (journal/backlog.md).
 MAX_REST_S = 120.0
 RETRY_S = 1.0
@@ -330,7 +330,7 @@ class Rounds:
         """Whether a day that lacks so many packets is in a backlog that needs every core."""
         # A day of live taps lacks less. With more waiting, a close would pay for the rest.
         is_saturated = self.runner.backlog.goes_on and self._term.saturation.has_lasted(0, monotonic())
-        return 1 / 2 <= self._tiles(behind) < STEP_TILES / 2 and is_saturated
+        return 1 / 2 <= self._tiles(behind) < STEP_TILES and is_saturated
 
     async def _attempt(self, name: str) -> None:
         running, absent = self._running[name], frozenset(self._state.down)
