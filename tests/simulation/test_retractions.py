@@ -392,7 +392,7 @@ def test_if_the_retraction_has_deleted_all_that_was_left_of_it_the_day_waits_and
 def test_after_an_undo_it_counts_only_if_some_history_has_had_it_again(retracts, is_sent_again):
     async def scenario():
         other = [WRONG] * is_sent_again + [FILES[1]]
-        cluster = await parted(retracts, ["undo"], other, is_pruned=not is_sent_again or retracts == "true")
+        cluster = await parted(retracts, ["undo"], other, is_pruned=retracts == "true")
         assert await packets(cluster) == 10 + 300 * is_sent_again
         assert (await cluster.send(WRONG)).new_packets == 300 * (not is_sent_again)
 
