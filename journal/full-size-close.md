@@ -7,6 +7,7 @@ One machine can't hold 2,000 nodes or a day's 60 billion packets, and its nodes 
 1. **On 2,000 nodes with 40 taps, where does a close's time go,** straight after a backlog, at rest, under faults and beside readers? What do idle workers wait for? At four nodes to a core that needs 109 machines.
 2. **Does a full day of 60 billion packets still close with every cell right,** now that the guard and the disks' checks have been rewritten, and where does its time go? Its files need about 450 disks.
 3. **After the changes that those two suggest, is the worst of ten closes within twice the floor?**
+4. **What does the close straight after a real backlog cost now?** That depends on each node's share of the day, so 130 nodes and 12 taps with a full day's share each can answer it. One machine's disk and cores can't hold twenty such shares.
 
 ## The method
 
@@ -72,3 +73,18 @@ Another ordinary close took 6.5 s. Bytes could be read 79 s after the first publ
 | Reading slices | 754,923 | 0.09 to 0.13 | 1 to 1.4 |
 
 **So an ordinary close mostly waits.** Its taps take 1.5 to 1.8 floors, and then its round takes as long again on 2,000 nodes, with over a third of the workers' time unused. A close after a full backlog pays for all that the rounds have not kept up with.
+
+## Halfway: 2,000 nodes, at `4a62e145`
+
+This run had the first changes to uploads, rounds, takeovers and readers. Every answer and every cell was right. Its floor was 2.3 s. Only these figures of it were kept.
+
+| Seconds | In all | Last acknowledgement | Round | What it showed |
+| --- | --- | --- | --- | --- |
+| Backlog | 123 | | | 94 files a second, with the coordinator at 0.86 of a core |
+| Three closes | 8.0, 7.8, 6.0 | 4.2 to 4.3 | 3.4, 3.3, 1.4 | 90% of the adders were done 0.7 s after the last acknowledgement. One band or one slow worker took the rest |
+| 2,000 packets a tap | 2.4 | 1.3 to 1.45 | | The acknowledgements were no faster than before |
+| Late scanner; beside heavy readers | 7.7; 8.3 | | | |
+| Coordinator and 1% killed | **14.8** | | 8.1 | Worse than before. One band had 1,986 attempts for 1,008 tasks |
+| Its zone paused | 15.2 | | | |
+
+The first start took 10 s. `verify` took 5.5 s, with at most 639 MiB on a control node.
