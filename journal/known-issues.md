@@ -8,21 +8,24 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | Too few packets | A salvage lacks a sound file's packets that release 0.8.0 or 0.9.0 counted with a lost one. It says so | [H701](bugs/H701.md) |
 | A miscount of a few cells, with a right total | A restore applies only part of an overlap that 0.9.0 recorded, and its two writers had those packets in different orders. This was reasoned, and not seen | [counting-records](counting-records.md#stored-holes) |
 | A loss | Under a file server that leaves no sign, `--remove-sent` removes a silent writer's file when a second writer begins. That needs a tap whose closed files have never been seen to grow, a second writer that begins within a second, a day's silence, or a nearly full spool | [J303](bugs/J303.md) |
-| A loss | With two clusters on one spool, the second watcher has a read-only mount and its own state folder, or has its claim above all that a container with `--tap` sees. `--remove-sent` then doesn't wait for it | [W1112](bugs/W1112.md), [W1106](bugs/W1106.md) |
-| A loss | One of two histories has finished retracting a file, and the other has taken an equal one. A restore lacks it, and marks the day | [E1102](bugs/E1102.md) |
-| A lost copy | A node's first start under this release is on older data under its mount point, or a new node's disk was never mounted. A copy of a whole device, or one onto a disk that was formatted in the same second, starts within 2.5 s of the disk's last echo. Two machines acknowledge on one while the other is away, and the journal's copies may share machines | [empty-disks](empty-disks.md), [machines](machines.md) |
-| A short day, untold | A spool is full for under about three seconds. A tap's second container, with the same state folder and inner path, first starts while the first is stopped | [W1102](bugs/W1102.md), [M1101](bugs/M1101.md) |
-| A double count | An append is a merge, or a copy of another tap's file. A merge begins as a followed file does, and parts from it only in a deleted day: this was seen once, in one process, and its cause is not known | [guard-pages](guard-pages.md) |
-| A wrong note | The drops that a capture states can be lost, told twice or told on the wrong day. Some caveats are missing from one interface, and `taps` can miscount. In the console, a pinned link's findings can change, and a chart can show quiet hours that weren't. These were seen in 0.10.0, and not tried since | No file yet |
-| A wrong answer | A file was retracted and that was undone, while another history served that never heard of either. After a restore the file counts | [retractions](retractions.md) |
+| A loss | With two clusters on one spool, the second watcher has a read-only mount and its own state folder, and has never run beside the first on one machine. `--remove-sent` then doesn't wait for it. It says so at its start | [W1112](bugs/W1112.md) |
+| A loss | One of two histories has retracted a file and let every copy of it go, and the other has taken an equal one. After a restore the day waits, and names the file to send | [E1102](bugs/E1102.md) |
+| A lost copy | A node's first start under this release is on older data under its mount point, or a new node's disk was never mounted. A copy of a whole device, or one onto a disk that was formatted in the same second, starts within 2.5 s of the disk's last echo | [N1203](bugs/N1203.md) |
+| A lost copy | One of three machines goes between an upload's last copy and its receipt's, which then shares machines until an audit | [N1202](bugs/N1202.md) |
+| A loss | The catalog is lost, two copies of the journal's last batch rotted over a day before, and the third is off. The restore then lacks that change | [D1201](bugs/D1201.md) |
+| A double count | A followed file is a merge, and none of its appends has all of the counted file. An append is a copy of under a tenth of another tap's file, or of its appends that have yet to be compacted | [N1205](bugs/N1205.md) |
+| A wrong answer | In the console, a pinned link's findings can change, and a chart can show quiet hours that weren't. Progress can count too many windows. These were seen in 0.10.0 | No file yet |
+| A wrong note | `taps` gives each day all the tunnelled packets and fragments of a piece that passes midnight | [R1007](bugs/R1007.md) |
+| A wrong answer | A file was retracted and that was undone, while another history served that never heard of either. After a restore the file counts if its tap repeated any file of that day there, or if that history's later captures have expired | [N1201](bugs/N1201.md) |
 | A wrong answer | An archive other than the home serves a wrong day until its next run, and so does the home if a run is killed just after writing that day's entry. An archive of release 0.9.0 or earlier lists a tap that was retired after its last day | [delete-says-why](delete-says-why.md), [Y1106](bugs/Y1106.md) |
 | A missing caveat | One of a tap's watchers has never reached the cluster, or has lost its state folder. An open file is lost within 3 s of its watcher's death | [positive-proof](positive-proof.md) |
 | A missing caveat | A day that has expired or came from an archive learns of no stopped tap from a day before it that comes later. A cluster knows no senders of a day that 0.9.0 published, or that 0.10.0 took back or let expire | [stopped-taps](stopped-taps.md) |
-| A misleading finding | Beside thinned days, a quiet subnet's routine burst can be a flood of a minute | [D1102](bugs/D1102.md) |
-| A refusal | A ranking with `--proto` of over 20 million rows is refused despite `-n`. A followed file that was retracted from only its first day is refused when sent again, and holds the sign-off | [D1105](bugs/D1105.md), [X1103](bugs/X1103.md) |
+| A misleading finding | A weekly burst of 240 to 600 packets is a flood of a minute if only a thinned day had it. So is a burst that has moved to another hour | [D1102](bugs/D1102.md) |
+| A refusal | A ranking with `--proto` of over 20 million rows is refused despite `-n` | [D1105](bugs/D1105.md) |
 | A wait | A large file waits while unlisted taps keep sending small files of its time. One that lacks a packet of each of many counted files is read once for each | [Z1103](bugs/Z1103.md), [Z1105](bugs/Z1105.md) |
-| A wait | A deleted day that two hosts of one tap fill again needs `send --done`. Another user's claim may have to be removed as that user. A container that keeps neither its state nor its spool needs `tap retire --ledger` | [W1113](bugs/W1113.md), [W1105](bugs/W1105.md), [W1111](bugs/W1111.md) |
-| Overload | 2,000 readers at once overload the control nodes, and most get no answer | No file yet |
+| A wait | A deleted day that two hosts of one tap fill again needs `send --done` if a file comes back changed, or from both. A container with a new spool needs `--take-over`, and one that keeps neither its state nor its spool `tap retire --ledger` | [W1113](bugs/W1113.md), [M1101](bugs/M1101.md), [W1111](bugs/W1111.md) |
+| An outage | A record that isn't a day's, such as a token's, can't be decoded, and stops each coordinator. No input is known for that | [N1206](bugs/N1206.md) |
+| Slowness | 2,000 readers that open a day at once were all answered, in 6 to 18 s on one busy machine. Each connection takes 0.3 MiB of a control node | [S1001](bugs/S1001.md) |
 | Growth | With fillers, the ledger of 1970-01-01 gains a receipt for each file. Appends with a stray, or of two open files with one filler, aren't compacted. A file that is sent whole again and again costs the square of its copies | [L1004](bugs/L1004.md), [guard-pages](guard-pages.md) |
 | A double count | A followed file's appends part exactly at midnight, one of its days is deleted and only partly sent again, and then a slice comes. This was reasoned, and not seen. A slice of under 100 packets counts again if another tap has refilled one day of its source | [counting-records](counting-records.md), [changed-tests](changed-tests.md) |
 | A missing note | A snapped or redated copy counts twice by the rule, but nobody is told if it is of stray hours, or of a file that release 0.8.0 or 0.9.0 had matched | [counting-records](counting-records.md) |
