@@ -26,6 +26,7 @@ from hypersum.plan.manifest import Crowd, Drop, Gap
 from hypersum.store.folder import Folder
 from tests.analysis.stores import pcap
 from tests.support.analysis.commands import run
+from tests.support.exports.readers import GRB
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
@@ -95,7 +96,7 @@ def test_a_command_tells_all_on_standard_error_and_the_doubts_in_its_json(store,
     assert (done.exit_code, kinds_in(done.stderr), kinds_in(done.stdout)) == (0, KINDS, DOUBTS)
 
 
-@pytest.mark.parametrize("ending", ["csv", "d4m", "mtx", "grb", "parquet", "pcap", "pcapng"])
+@pytest.mark.parametrize("ending", ["csv", "d4m", "mtx", GRB, "parquet", "pcap", "pcapng"])
 def test_a_file_has_all(store, doubt, tmp_path, ending):
     doubt(DAY)
     out, is_packets = tmp_path / f"day.{ending}", "pcap" in ending

@@ -3,7 +3,6 @@
 import json
 import shutil
 from collections import Counter
-from importlib.util import find_spec
 from pathlib import Path
 
 import pyarrow.parquet
@@ -18,9 +17,8 @@ from tests.console.browsing import chromium, console, enter, sign_in, texts, wai
 from tests.measures.traffic import DAY, START_S, by_service, keyed, sums, traffic, write
 from tests.releases import stores
 from tests.releases.archives import unpack
+from tests.support.exports.readers import GRB
 from tests.support.measures.questions import HOST, PACKETS, ask, rows_of
-
-GRB = pytest.param("grb", marks=pytest.mark.skipif(not find_spec("graphblas"), reason="no graphblas"))
 
 
 @pytest.fixture(scope="module")

@@ -2,10 +2,13 @@
 
 import csv
 import io
+from importlib.util import find_spec
 
 import pytest
 
 from tests.exports.samples import spell
+
+GRB = pytest.param("grb", marks=pytest.mark.skipif(not find_spec("graphblas"), reason="no graphblas"))
 
 
 def read_csv(path):
