@@ -54,8 +54,8 @@ def test_what_is_written_is_spread_with_no_help_from_the_audits(tmp_path, shape,
             await site.fill(range(-4, 0), sizes=(STRIPED, STRIPED, 20))
             assert await on_disks(site, machines) == expected
         await until_exact(site, counts=({3}, {1} if is_coded else set()))
-        await require_health(site)
-        assert await stated(site) == expected
+        await asyncio.sleep(15)
+        assert (await stated(site), await site.health()) == (expected, {})
 
     run(scenario, tmp_path)
 

@@ -261,9 +261,9 @@ def held_up():
     return patch.object(Runner, "run", side_effect=Busy("held up"))
 
 
-async def undo(cluster, *names):
-    ids = tuple(file.id for file in await cluster.ask(api.ListRetracted(DAY)) if file.name in names)
-    return await cluster.ask(api.Retract(DAY, ids, undo=True))
+async def undoing(cluster):
+    ids = tuple(file.id for file in await cluster.ask(api.ListRetracted(DAY)) if file.name == WRONG.name)
+    return api.Retract(DAY, ids, undo=True)
 
 
 @pytest.mark.parametrize("way_out", ["undo", "salvage"])
@@ -275,7 +275,9 @@ def test_one_that_an_open_day_cannot_finish_can_be_called_off_and_its_caller_is_
         cluster.lose_everywhere(cluster.judge.receipts(DAY)[1].segment.upload)
         goal = await ask_to_retract(cluster)
         await asyncio.sleep(30)
-        await (undo(cluster, WRONG.name) if way_out == "undo" else cluster.ask(api.Salvage(DAY)))
+        await (
+            cluster.ask_once(await undoing(cluster)) if way_out == "undo" else cluster.ask(api.Salvage(DAY))
+        )
         assert await packets(cluster) == 305
         status = await cluster.ask(api.GetDay(DAY))
         assert not goal.is_reached(status) and "has been called off" in goal.obstacle(status)
@@ -344,7 +346,7 @@ async def parted(retracts, own, other, *, shared=(), is_pruned=False):
         if name == retracts:
             await reach(cluster, await ask_to_retract(cluster))
         for step in own if name == retracts else other:
-            await (undo(cluster, WRONG.name) if step == "undo" else publish(cluster, [step], DAY))
+            await (cluster.ask(await undoing(cluster)) if step == "undo" else publish(cluster, [step], DAY))
         await asyncio.sleep(30)  # What the history no longer needs is deleted.
         await then()
     await asyncio.sleep(30)
