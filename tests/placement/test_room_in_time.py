@@ -69,12 +69,16 @@ def test_a_day_with_a_rotten_tile_keeps_its_captures_and_the_next_makes_room(tmp
 
 
 async def fill_until_uploads_stop(site, machines, least_share=0.8):
+    def has_room():
+        return machines[-1].host.node.storage.room()[1] >= 0
+
     await fill_evenly(site, machines)
     fill_to(least_share, machines)
-    while machines[-1].host.node.storage.room()[1] >= 0:
-        for machine in machines:
-            machine.capacity -= 500
-    await asyncio.sleep(3)
+    while has_room():  # Full disks let replaced snapshots go at once, which may be room enough.
+        while has_room():
+            for machine in machines:
+                machine.capacity -= 500
+        await asyncio.sleep(3)
 
 
 @pytest.mark.parametrize("lacks", ["bytes", "copies"])
