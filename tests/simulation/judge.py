@@ -52,6 +52,7 @@ class Judge:
         self._tables = {}  # The blobs that each snapshot has beside its links, by their manifests.
         self._deleted, self._snapshots, self._versions, self._named = set(), {}, {}, {}
         self._taken, self._names = {}, defaultdict(set)  # By id: each receipt that there has been.
+        self._refills = set()  # Each is a day and an upload. A restore brings them back as they were judged.
         self._reports = defaultdict(lambda: {(0, 0)})
         stored.on_commit = self._committed
 
@@ -155,7 +156,9 @@ class Judge:
             taps = {one.tap for day in ours.days for one in self.receipts(day) if one.name == old.name}
             is_compared = taps == {new.tap} or min(len(ours.packets), len(theirs.packets)) >= SHARED_START
             # A file that counts in another day was judged when it came there, and only fills this one again.
-            is_refill = any(new.name in names(own) for day, own in before.items() if day != name)
+            if any(new.name in names(own) for day, own in before.items() if day != name):
+                self._refills.add((name, new.segment.upload))
+            is_refill = (name, new.segment.upload) in self._refills
             is_copy = ours.is_part_of(theirs) and old.name not in self.unkept and not is_refill
             is_repeat = theirs.is_part_of(ours) or is_copy
             self.require(
