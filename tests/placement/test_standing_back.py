@@ -7,7 +7,7 @@ from unittest.mock import patch
 import pytest
 
 from hypersum.control.audit import index_loader
-from hypersum.control.rounds import standing_back
+from hypersum.node import standing_back
 from hypersum.node.repair import Repairer
 from hypersum.protocol import api
 from hypersum.protocol.messages import Place

@@ -157,7 +157,7 @@ class _Site:
         return self._is_steady or self.is_crowded
 
     def stand_back(self) -> None:
-        """The coordinator's credit limits the wait: see `control/rounds/standing_back.py`."""
+        """The coordinator's credit limits the wait: see `node/standing_back.py`."""
         follower = self._storage.follower
         while self._jobs.is_closing() or (follower.stands_back and self._gives_way):
             self._require_reader()

@@ -13,9 +13,9 @@ from msgspec.structs import replace
 from hypersum.capture.census import TRUSTING_RULE
 from hypersum.control.rounds.priority import LARGE_TILES, STEP_TILES, Need, choose, hold_of, spans, standing
 from hypersum.control.rounds.runner import Failure, Runner, Running
-from hypersum.control.rounds.standing_back import StandingBack
 from hypersum.control.state.term import Term
 from hypersum.errors import Busy, Corrupt, DiskFull, HypersumError, InvariantError, NotFound, Unavailable
+from hypersum.node.standing_back import StandingBack
 from hypersum.node.transport import as_error
 from hypersum.plan.bands import MANY_LEAVES
 from hypersum.plan.day import Day

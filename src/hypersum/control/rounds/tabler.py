@@ -23,12 +23,12 @@ from hypersum.control.rounds.leaf_trust import LeafTrust
 from hypersum.control.rounds.priority import MOST_STEPS, Turns, step_of, steps_in
 from hypersum.control.rounds.scheduler import QUICK_TRIES, TICK_S, Rounds
 from hypersum.control.rounds.stand_ins import StandIns
-from hypersum.control.rounds.standing_back import StandingBack
 from hypersum.control.state.machine import shape_of
 from hypersum.control.state.term import Term
 from hypersum.errors import Busy, Corrupt, InvariantError, NotFound, Unavailable
 from hypersum.node.giving_way import GivingWay
 from hypersum.node.own_sums import OwnSums
+from hypersum.node.standing_back import StandingBack
 from hypersum.node.transport import as_error
 from hypersum.plan.bands import Worker
 from hypersum.plan.day import Day, Snapshot

@@ -112,7 +112,7 @@ class State:
         self.fullness = Fullness()
         self.short_of_room = self.crowded = False  # As in that.
         self.closing = False  # Someone is waiting for a publication.
-        self.stands_back = False  # Work that can wait does so: see `control/rounds/standing_back.py`.
+        self.stands_back = False  # Work that can wait does so: see `node/standing_back.py`.
         self.rebuilding = self.adding_much = False  # As in `CloseAwaited`.
         self.bands: tuple[tuple[str, tuple[bytes, ...]], ...] = ()  # As in `Heartbeat`.
         self._grown: Layout | None = None
