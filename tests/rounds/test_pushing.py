@@ -50,7 +50,7 @@ class Cluster:
             me=me, heartbeat=heartbeat, layout=layout, peers=SimpleNamespace(call=call)
         )
         follower.down = follower.stands_back = ()
-        follower.quiet = follower.slow = self.slow
+        follower.quiet = follower.slow = follower.asked_last = self.slow
         own = Site(self.day.blobs, me.id)
         storage = SimpleNamespace(follower=follower, read_local=read_local, slice=fetch, part=own.part)
         storage.save, storage.compute = own.save, own.compute
@@ -152,6 +152,18 @@ def test_a_lead_greets_its_team_once_in_each_close_and_on_several_connections(cl
             asyncio.run(greeter.greet(member, connections))
         seen.append({member.id: connections for member, connections in due.items()})
     assert seen == [(team := {"e": 2, "f": 4}) | {"b": 1}, team, {}, {}, team]
+
+
+def test_another_gatherer_stands_in_for_a_slow_one_and_the_next_node_for_a_slow_lead(cluster, monkeypatch):
+    for module in "plan.bands", "node.pushing", "node.greeting":
+        monkeypatch.setattr(f"hypersum.{module}.GATHERERS", 2)
+    cluster.slow.update("cd")
+    for leaf in (leaves := [cluster.leaf(holder, 100) for holder in "abcdef" * 2]):
+        asyncio.run(cluster.push(leaf))
+    assert cluster.add(leaves) == []
+    assert {node for node, other, kind in cluster.calls if kind is ReadPushed and other == "c"} == {"b"}
+    due = greeting.Greeter(cluster.nodes["e"]._storage, cluster.nodes["e"]).due()
+    assert {member.id: count for member, count in due.items() if count > 1} == {"d": 2, "f": 4}
 
 
 @pytest.mark.parametrize("is_cut", [False, True])

@@ -39,12 +39,13 @@ class Greeter:
     def _of_round(self, day: str) -> Counter[Member]:
         """Count the calls that this node may have under way to each other in a round."""
         me, teams = self._follower.me, [team for *_, team in self._pushing.shares(day)]
-        # Copies are shown beside the round, by the same nodes.
-        calls = Counter([team[0] for team in teams if me.control] * 2)
-        for team in teams:
+        passed_over = self._follower.asked_last
+        leads = [next((one for one in team if one.id not in passed_over), team[0]) for team in teams]
+        calls = Counter(leads * 2 * me.control)  # Copies are shown beside the round, by the same nodes.
+        for lead, team in zip(leads, teams, strict=True):
             if any(member.id == me.id for member in team):
                 calls.update(gatherers := team[-GATHERERS:])
-                calls.update([*team, *team, *gatherers] if team[0].id == me.id else ())
+                calls.update([*team, *team, *gatherers] if lead.id == me.id else ())
         return calls | Counter(self._storage.usual_holders(day))
 
     def due(self) -> dict[Member, int]:

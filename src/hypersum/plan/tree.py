@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from itertools import count, cycle, groupby
 
 from hypersum.periods import WHOLE_DAY
-from hypersum.plan.bands import Band, seat_of
+from hypersum.plan.bands import GATHERERS, Band, seat_of
 from hypersum.plan.cuts import Mark, Stretch, marks_within, overlapping, recut, split, weight
 from hypersum.plan.manifest import TileEntry
 from hypersum.plan.own_sums import MAX_TILES
@@ -44,8 +44,8 @@ class Task:
 
     @property
     def has_inputs_near(self) -> bool:
-        """Whether its leaves' slices were pushed to the one worker that it is near."""
-        return bool(self.stored) and all((one.pushed_to,) == self.near for one in self.stored)
+        """Whether its leaves' slices were pushed to the first worker that it is near."""
+        return bool(self.stored) and all((one.pushed_to,) == self.near[:1] for one in self.stored)
 
     def order(self, band: Band, results: Mapping[int, Result]) -> Order:
         lo, hi, _ = self.stretch
@@ -196,6 +196,8 @@ class _Tree:
         for index in range(groups):
             own = runs[len(runs) * index // groups : len(runs) * (index + 1) // groups]
             near = tuple(team[len(team) * index // groups : -(-len(team) * (index + 1) // groups)])
+            if worker and worker == band.pushed_to(own[0].covers[0] - 1) and band.gatherers <= GATHERERS:
+                near = self._gatherers_from(worker)
             stretches = recut(band.lo, band.hi, (), marks := self._marks(own), target)
             cuts = [Cut(stretch, near) for stretch in stretches]
             if helpers:
@@ -203,6 +205,11 @@ class _Tree:
                 cuts = [Cut(stretch, (one,)) for stretch, one in zip(stretches, cycle(crew))]
             totals.append(self._plan(own, None, cuts, worker if band.is_long else ""))
         return totals
+
+    def _gatherers_from(self, worker: str) -> tuple[str, ...]:
+        """The others stand in for it, since the whole team has connections to them."""
+        gatherers = self.band.seats[-self.band.gatherers :]
+        return *gatherers[(at := gatherers.index(worker)) :], *gatherers[:at]
 
     def add(self, runs: list[_Run], *, period: int) -> _Run:
         cuts, known = self._cuts(runs, period), self.band.known.get(period)
