@@ -174,7 +174,7 @@ def test_it_serves_on_while_a_real_disk_fails_under_load_and_is_replaced(tmp_pat
         subprocess.run(["mkfs.ext4", "-q", image, "600M"], check=True, capture_output=True)
         server.inside("mount", "--mkdir", "-o", "loop", image, tmp_path / name)
 
-    with ExitStack() as ending, ThreadPoolExecutor(1) as pool:
+    with ExitStack() as ending:
         # The mounts are in a namespace of their own, and end with its processes.
         holder = spawn(["unshare", "--mount", "sleep", "infinity"], tmp_path / "log")
         ending.callback(stop, [holder])
@@ -200,7 +200,7 @@ def test_it_serves_on_while_a_real_disk_fails_under_load_and_is_replaced(tmp_pat
             wanted = len(day.sent) + 20
             wait_for(lambda: len(day.sent) >= wanted or sending.done(), "uploads go on")
 
-        sending = pool.submit(send)
+        sending = ending.enter_context(ThreadPoolExecutor(1)).submit(send)
         ending.callback(is_over.append, True)
         sends_more()
         server.inside(sys.executable, "-c", SHUT_DOWN, tmp_path / "b")  # Every call then fails with EIO.
