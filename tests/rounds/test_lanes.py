@@ -9,11 +9,18 @@ import pytest
 from hypersum.matrix import pausing
 from hypersum.matrix.add import add_apart
 from hypersum.matrix.keys import FIRST, LAST
+from hypersum.node import standing_back
 from hypersum.node.giving_way import BetweenRounds, GivingWay
 from hypersum.node.storage import Storage
 from hypersum.protocol.config import Settings
 from hypersum.store.blobs import Blobs
 from tests.support.cluster.readers import random_tile
+
+
+def storage_in(folder):
+    follower = SimpleNamespace(me=SimpleNamespace(cores=1), peers=None, heartbeat=None)
+    follower.table_waits = follower.stands_back = False
+    return Storage(Blobs(folder), follower, Settings())
 
 
 @pytest.mark.parametrize("cause", ["close", "round"])
@@ -32,9 +39,7 @@ def test_work_that_has_begun_stops_and_holds_up_no_round(tmp_path, monkeypatch, 
         assert await asyncio.to_thread(event.wait, 60)
 
     async def scenario():
-        follower = SimpleNamespace(me=SimpleNamespace(cores=1), peers=None, heartbeat=None)
-        follower.table_waits = follower.stands_back = False
-        storage = Storage(Blobs(tmp_path), follower, Settings())
+        follower = (storage := storage_in(tmp_path)).follower
         site = GivingWay(storage, storage) if work == "table" else BetweenRounds(storage)
         adding = asyncio.create_task(site.compute(add))
         await until(begun)
@@ -53,5 +58,32 @@ def test_work_that_has_begun_stops_and_holds_up_no_round(tmp_path, monkeypatch, 
             computed.set()
         await asyncio.gather(adding, round_)
         assert sums == [add_apart([tile, tile], (FIRST, LAST))]
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize("work", ["table", "index"])
+def test_rounds_that_never_pause_leave_it_half_of_the_time(tmp_path, monkeypatch, work):
+    clock, computed, jobs, job_s = SimpleNamespace(now_s=0), threading.Event(), 200, 0.5
+
+    def spend(seconds):
+        clock.now_s += seconds
+        assert clock.now_s < 2.1 * jobs * job_s + standing_back.MOST_S
+
+    monkeypatch.setattr(standing_back, "monotonic", lambda: clock.now_s)
+    monkeypatch.setattr(pausing, "sleep", spend)
+
+    async def scenario():
+        storage = storage_in(tmp_path)
+        site = GivingWay(storage, storage) if work == "table" else BetweenRounds(storage)
+        round_ = asyncio.create_task(storage.compute(computed.wait))
+        await asyncio.sleep(0)
+        try:
+            for _ in range(jobs):
+                await site.compute(lambda: spend(job_s))
+        finally:
+            computed.set()
+            await round_
+        assert clock.now_s > 2 * jobs * job_s
 
     asyncio.run(scenario())

@@ -116,8 +116,8 @@ class Storage:
     def use_cores(self, cores: int) -> None:
         """The table and the indexes stand still for a close, and while this process computes for a round."""
         self._cores = ThreadPoolExecutor(cores, "compute")
-        self.table_lane = Lane(cores, lambda: self._computations > 0 or self.follower.table_waits)
-        self.index_lane = Lane(1, lambda: self._computations > 0 or self.follower.stands_back)
+        self.table_lane = Lane(cores, lambda: self.follower.table_waits, lambda: self._computations > 0)
+        self.index_lane = Lane(1, lambda: self.follower.stands_back, lambda: self._computations > 0)
 
     @cached_property
     def volume(self) -> str:
