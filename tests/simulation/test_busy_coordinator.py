@@ -11,12 +11,13 @@ from hypersum.control.state.machine import State
 from hypersum.control.uploads.offers import OFFERS_A_TURN, Offers
 from hypersum.errors import Unavailable
 from hypersum.node import recounting
+from hypersum.node.sending import Copier
 from hypersum.plan import records
 from hypersum.plan.admission import Offer, Verdict
 from hypersum.plan.receipt import VOID, Recount
 from hypersum.protocol import api
 from hypersum.protocol.messages import Admit, AskAll, Join
-from hypersum.store.blob_names import new_owner
+from hypersum.store.blob_names import JOURNAL, new_owner
 from hypersum.store.commits import Commits
 from hypersum.store.journal import Journal
 from tests.simulation.loop import DAY, simulate
@@ -145,6 +146,33 @@ def test_copies_are_restored_while_the_journal_cannot_be_written_and_nothing_is_
             assert home.has_sound(lost) and home.has_sound(garbage)
         await asyncio.sleep(20)
         assert not home.has_sound(garbage) and not judge.broken
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("busy", [1, 2])
+def test_no_answer_waits_for_the_journals_usual_holders_while_their_disks_are_busy(busy):
+    async def scenario():
+        cluster, waits_s, tried = await started("abc" * 3), [], []
+        await asyncio.sleep(20)
+        own, now_s = cluster.host(await cluster.coordinator()).node, asyncio.get_running_loop().time
+        victims, put = own.storage.usual_holders(JOURNAL)[-busy:], Copier._put
+
+        async def put_slowly(copier, attempt, *rest):
+            await put(copier, attempt, *rest)  # So a copy is left that no record names.
+            if attempt.target in victims:
+                tried.append(attempt.target)
+                await asyncio.sleep(0.9)
+
+        with patch.object(Copier, "_put", put_slowly):
+            for number in range(5):
+                began_s = now_s()
+                await cluster.ask(api.SetTap(f"tap{number}", True))
+                waits_s.append(now_s() - began_s)
+        assert waits_s[0] < 0.45 and max(waits_s[1:]) < 0.1 and len(tried) == busy  # In virtual time.
+        assert all(len(ref.holders) == 3 for ref in own.election.coordinator.journal.refs()[-5:])
+        await asyncio.sleep(20)
+        assert not own.election.coordinator.janitor.redundancy.troubles and not cluster.judge.broken
 
     simulate(scenario(), 0)
 

@@ -12,11 +12,13 @@ from hypersum.errors import Unavailable
 from hypersum.node.transport import Line, Peers
 from hypersum.protocol.api import Member
 from hypersum.protocol.placement import COPIES
+from hypersum.store.blob_names import JOURNAL
 from hypersum.store.payload import CHUNK_BYTES, trailer
 
 STALL_S = 1.0
-HURRIED_STALL_S = 0.25  # Of a small blob in a close. It takes one request, so another copy costs little.
-LAST_COPY_S = 0.12  # Of any blob in a close, once all its other copies are made. That shows who is slow.
+# The next two are for blobs that somebody waits for: those of a close, and the journal's at any time.
+HURRIED_STALL_S = 0.25  # Of a small one. It takes one request, so another copy costs little.
+LAST_COPY_S = 0.12  # Once all its other copies are made, which shows who is slow.
 MAX_STALL_S = 6.0
 FORGET_STALL_S = 15.0
 TICK_S = 0.1
@@ -50,10 +52,13 @@ class Copier:
         if wait_s >= self._worst_wait_s or now_s - self._worst_at_s > FORGET_STALL_S:
             self._worst_wait_s, self._worst_at_s = wait_s, now_s
 
-    def _stall_s(self, size: int) -> float:
+    def _is_awaited(self, blob: str) -> bool:
+        return blob.startswith(f"{JOURNAL}/") or self._is_closing()
+
+    def _stall_s(self, blob: str, size: int) -> float:
         """Where long waits end by themselves the cluster is busy, and more copies would make it worse."""
         recent = monotonic() - self._worst_at_s < FORGET_STALL_S
-        least_s = HURRIED_STALL_S if size <= CHUNK_BYTES and self._is_closing() else STALL_S
+        least_s = HURRIED_STALL_S if size <= CHUNK_BYTES and self._is_awaited(blob) else STALL_S
         return min(MAX_STALL_S, max(least_s, 2 * self._worst_wait_s * recent))
 
     async def _put(
@@ -106,12 +111,12 @@ class Copier:
 
         try:
             while len(done) < count:
-                stalled_s = monotonic() - self._stall_s(len(data))
+                stalled_s = monotonic() - self._stall_s(blob, len(data))
                 for attempt in running.values():
                     has_gone = self._peers.doubts(attempt.target.address) and not attempt.was_doubted
                     attempt.replaced |= has_gone or attempt.blocked_s < stalled_s
                     attempt.replaced |= len(running) == 1 and monotonic() >= last_s
-                    if monotonic() > lags_s:
+                    if attempt.replaced or monotonic() > lags_s:
                         self._lagged_s[attempt.target.id] = monotonic()
                 for slot in list(unused):
                     if len(expected()) < count and fits(slot, expected()):
@@ -128,7 +133,7 @@ class Copier:
                         future.result()
                         if len(done) < count and fits(slot, done):
                             done.add(slot)
-                            if len(done) == count - 1 > 1 and self._is_closing():
+                            if len(done) == count - 1 > 1 and self._is_awaited(blob):
                                 last_s = began_s + max(LAST_COPY_S, 2 * (monotonic() - began_s))
         finally:
             for future in running:

@@ -284,11 +284,12 @@ class Storage:
         """Return a group's slots that are up, best first: here, and then in turn from each other zone.
 
         Each node starts at its own place, so that they share the copies evenly, and each folder too.
-        A rebuild's copies pass over nodes that lag, since their senders would hold up every level.
+        Nodes that lag are passed over in a rebuild, whose every level they would hold up, and for the
+        journal, which every acknowledgement waits for.
         """
         follower, me = self.follower, self.follower.me
         rebuilds = follower.heartbeat and follower.heartbeat.rebuilding
-        lagging = self.copier.lagging() - {me.id} if rebuilds else ()
+        lagging = self.copier.lagging() - {me.id} if rebuilds or folder == JOURNAL else ()
         zones = defaultdict[str, list[tuple[str, Member]]](list)
         for pair in sorted(follower.layout.slots(group).items(), key=lambda pair: pair[1].id):
             zones[pair[1].zone].append(pair)
