@@ -2,11 +2,13 @@
 
     python -m bench.coordinator DIR appends     # 300 taps of 16 threads, each of which appends every 3 s
     python -m bench.coordinator DIR files       # 600 a second, each of 14 pieces
+    python -m bench.coordinator DIR files --nodes 219 --taps 40 --rate 100 --closes 5
 
 Three real control nodes have TLS, etcd and syncs, and the coordinator has the first core to itself. The
 workers are real nodes too, dozens to a process, but their uploads are made up (`stamped.py`): nothing is
 received, stored or counted. Rounds really add each piece's leaves, though those have few cells. In the end
 the day is published, and its packets must be those that were acknowledged.
+A process's workers share their view of the cluster, call each other without sockets, and keep no routine.
 """
 
 import argparse
@@ -19,9 +21,10 @@ import random
 import shutil
 import time
 from contextlib import ExitStack, suppress
-from functools import partial
+from functools import lru_cache, partial
 from itertools import count
 from pathlib import Path
+from statistics import median
 from unittest.mock import patch
 
 import uvloop
@@ -39,10 +42,13 @@ from hypersum.node.appends import offer_all
 from hypersum.node.holders import Holders
 from hypersum.node.label import declare_new
 from hypersum.node.seals import Ticket
+from hypersum.node.transport import Peers
 from hypersum.plan.offers import Offer
 from hypersum.protocol import api, messages
 from hypersum.protocol.cutting import cut
+from hypersum.protocol.placement import Layout
 from hypersum.protocol.uploads import COMPACTION, Bundled, DropUpload, OpenUpload, SendBundle
+from hypersum.protocol.view import View
 from hypersum.server import logs
 from hypersum.server.node import Node
 from hypersum.server.routes import Routes
@@ -50,8 +56,10 @@ from hypersum.tap.follow import APPEND_S
 
 APPEND_BYTES, DISK_BYTES = 150_000, 2**44
 FILE_US = US // 2  # The time of a file's packets.
-FILE_CUT = cut(FILE_PACKETS * BYTES_A_PACKET)
+FILE_CUT, TINY_CUT = (cut(packets * BYTES_A_PACKET) for packets in (FILE_PACKETS, 2000))
 WARM_S, SHOWN_S = 20, 10  # At first all files begin together, which costs far more than their appends.
+LAST_FILES = 7000  # The number of a tap's file in the first close, which is late in the hour.
+NEIGHBOURS: dict[str, Node] = {}  # The nodes of this process, by address.
 
 
 class Taps:
@@ -68,23 +76,36 @@ class Taps:
         assert verdict.ack, verdict
         self.acks.append((time.time(), time.time() - began_s, verdict.ack.new_packets))
 
-    async def _file(self, tap: str, number: int) -> None:
+    async def _file(self, tap: str, number: int, hold_s: float, runs=FILE_CUT) -> tuple[float, float]:
+        """Return how long it waited for its lease, and for its commit."""
         node, began_s, first_us = random.choice(self._nodes), time.time(), FIRST_S * US + number * FILE_US
-        request = OpenUpload(
-            tap, tuple(map(len, FILE_CUT)), nonce=os.urandom(16), size=sum(map(sum, FILE_CUT))
-        )
+        request = OpenUpload(tap, tuple(map(len, runs)), nonce=os.urandom(16), size=sum(map(sum, runs)))
         lease = await node.ingest.open(request, b"", 60)
-        await asyncio.sleep(self._args.hold)
-        stripes = [(one, sizes) for (one,), sizes in zip(lease.placements, FILE_CUT, strict=True)]
+        leased_s = time.time()
+        await asyncio.sleep(hold_s)
+        stripes = [(one, sizes) for (one,), sizes in zip(lease.placements, runs, strict=True)]
+        for holder in random.choices(self._nodes, k=sum(len(one.targets) for one, _ in stripes)):
+            holder.ingest.shards.kept += 1  # So as many reports change as really would.
         times_us = first_us, first_us + FILE_US - 1
         segment = self._stamper.segment(lease.upload, tap, f"{tap}-{number}", stripes, times_us)
-        await self._offer(node, segment, began_s + self._args.hold)
+        offered_s = time.time()
+        await self._offer(node, segment, began_s + hold_s)
+        return leased_s - began_s, time.time() - offered_s
+
+    async def close(self, tap: str, number: int) -> tuple[float, float, float]:
+        """The same for a tap's last file, and then for its sign-off. Every second file is tiny."""
+        funnel = random.choice(self._nodes).ingest.funnel
+        stamp = await funnel.ask(api.GetStamp(), 60)
+        shape = (0, TINY_CUT) if number % 2 else (self._args.hold, FILE_CUT)
+        waits_s, acked_s = await self._file(tap, number, *shape), time.time()
+        await funnel.ask(api.SignOff(tap, DAY, stamp=stamp), 60)
+        return *waits_s, time.time() - acked_s
 
     async def files(self, tap: str, at_s: float) -> None:
         every_s = self._args.taps / self._args.rate
         async with asyncio.TaskGroup() as group:
             async for number in self._ticks(at_s, every_s):
-                group.create_task(self._file(tap, number))
+                group.create_task(self._file(tap, number, self._args.hold))
 
     async def _ticks(self, at_s: float, every_s: float):
         first_s = at_s + random.random() * every_s
@@ -160,28 +181,63 @@ async def run_workers(args: argparse.Namespace, config, ports: dict[int, int], t
     nodes = []
     taps_here = Taps(args, nodes)
     for number, port in ports.items():
-        name, zone = f"w{number}", local.ZONES[number // args.processes % 3]
-        me = member_at(config, f"{HOST}:{port}", listen=HOST, node_id=name, zone=zone, cores=1)
+        name, zone = f"w{number}", local.ZONES[number % 3]
+        me = member_at(config, f"{HOST}:{port}", listen=HOST, node_id=name, zone=zone, cores=1, machine=name)
         declare_new(folder := args.folder / "workers" / name)
         nodes.append(node := Node(config, args.folder, folder, me, blobs=NotedBlobs))
         node.handlers[messages.Compact] = partial(taps_here.compact, node)
+        NEIGHBOURS[me.address] = node
     async with asyncio.TaskGroup() as group:
         for node in nodes:
             group.create_task(node.run(Routes(node).application(), HOST))
         at_s = await asyncio.to_thread(pipe.recv)
         gc.freeze()
         await asyncio.gather(*(getattr(taps_here, args.kind)(tap, at_s) for tap in taps))
+        for close in range(args.closes):
+            pipe.send(None)
+            await asyncio.to_thread(pipe.recv)
+            pipe.send(await asyncio.gather(*(taps_here.close(tap, LAST_FILES + close) for tap in taps)))
         pipe.send(taps_here.acks)
+
+
+async def call_nearby(peers: Peers, address: str, call: api.Call, far=Peers.call):
+    node = NEIGHBOURS.get(address.rpartition("@")[2])
+    return await far(node.peers if node else peers, address, call)
+
+
+def shared(make):
+    """Return what makes its result once for the same objects, which it keeps."""
+    last = {}
+
+    def once(*args):
+        if (key := tuple(map(id, args))) not in last:
+            last[key] = args, make(*args)
+            for old in list(last)[:-8]:
+                del last[old]
+        return last[key][1]
+
+    return once
 
 
 def workers(*args) -> None:
     logs.configure()
-    logging.disable(logging.INFO)
+    logging.disable(logging.WARNING)
     gc.set_threshold(100_000)  # Each node would otherwise pay for the objects of all.
     with (
         patch("hypersum.node.probes.Probes.run"),
         patch("hypersum.node.repair.Repairer.scrub"),
-        patch("shutil.disk_usage", lambda _: (DISK_BYTES, 0, DISK_BYTES)),
+        patch("hypersum.node.disk_memory.DiskMemory._write", lambda _: asyncio.sleep(0)),
+        patch("hypersum.etcd.onlooker.look_on"),
+        patch("hypersum.node.memory.give_back"),
+        patch("hypersum.server.node.keep_links"),
+        patch("hypersum.server.door.Door._tick"),
+        patch("hypersum.server.node.Node._routine"),
+        patch("hypersum.server.node.tell_of_long_steps"),
+        patch("hypersum.node.follower.Layout", shared(Layout)),
+        patch.object(View, "decode", lru_cache(64)(View.decode)),
+        patch.object(View, "completed", shared(View.completed)),
+        patch.object(Peers, "call", call_nearby),
+        patch("shutil.disk_usage", lambda _: (DISK_BYTES, 0, DISK_BYTES - random.getrandbits(20))),
     ):
         uvloop.run(run_workers(*args))
 
@@ -237,6 +293,30 @@ def watch(args: argparse.Namespace, cluster: Cluster, pid: int) -> tuple[float, 
     return looks[0][0], looks[-1][0], looks[-1][2] - looks[0][2]
 
 
+def closes(args: argparse.Namespace, cluster: Cluster, pid: int, pipes: list) -> None:
+    """Print the median wait and the longest of each kind, and the coordinator's CPU."""
+    print(
+        "| Files | Lease, ms | Commit | Sign-off | To the publication | Its CPU | Commits | Idle: its core |"
+    )
+    for close in range(args.closes):
+        for pipe in pipes:
+            pipe.recv()
+        cluster.publish(DAY)
+        time.sleep(SHOWN_S / 2)
+        idle_s = cpu_s(pid)
+        time.sleep(SHOWN_S / 2)
+        commit, before_s = cluster.call(api.GetStamp()).commit, cpu_s(pid)
+        for pipe in pipes:
+            pipe.send(None)
+        kinds, signed_s = zip(*(one for pipe in pipes for one in pipe.recv()), strict=True), time.time()
+        waits = (f"{median(kind) * 1e3:.0f}, {max(kind) * 1e3:.0f}" for kind in kinds)
+        used_s, commits = cpu_s(pid) - before_s, cluster.call(api.GetStamp()).commit - commit
+        cluster.publish(DAY)
+        rest = f"{(time.time() - signed_s) * 1e3:.0f} | {used_s * 1e3:.0f} | {commits}"
+        row = " | ".join(("tiny" if close % 2 else "full", *waits))
+        print(f"| {row} | {rest} | {(before_s - idle_s) * 2 / SHOWN_S:.2f} |", flush=True)
+
+
 def measure(args: argparse.Namespace, stack: ExitStack) -> None:
     own_core, *others = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, others)
@@ -246,7 +326,8 @@ def measure(args: argparse.Namespace, stack: ExitStack) -> None:
     taps, ports = [f"tap{n}" for n in range(args.taps)], list(enumerate(free_ports(args.nodes)))
     for at in range(args.processes):
         ours, theirs = multiprocessing.Pipe()
-        own = args, up.config, dict(ports[at :: args.processes]), taps[at :: args.processes], theirs
+        first, end = (len(ports) * one // args.processes for one in (at, at + 1))  # So are the teams.
+        own = args, up.config, dict(ports[first:end]), taps[at :: args.processes], theirs
         (process := multiprocessing.get_context("spawn").Process(target=workers, args=own)).start()
         stack.callback(process.kill)
         pipes.append(ours)
@@ -261,6 +342,8 @@ def measure(args: argparse.Namespace, stack: ExitStack) -> None:
         pipe.send(time.time())
     time.sleep(WARM_S)
     began_s, ended_s, used_s = watch(args, cluster, pid)
+    if args.closes:
+        closes(args, cluster, pid, pipes)
     acks = [ack for pipe in pipes for ack in pipe.recv()]
     waits_s = sorted(wait_s for at_s, wait_s, _ in acks if began_s <= at_s < ended_s)
     asked_s, asked_cpu_s = time.time(), cpu_s(pid)
@@ -291,6 +374,7 @@ def main() -> None:
     parser.add_argument("--rotate", type=float, default=300, help="the seconds of a followed file")
     parser.add_argument("--rate", type=float, default=600, help="of files")
     parser.add_argument("--hold", type=float, default=1, help="the seconds from a file's lease to its offer")
+    parser.add_argument("--closes", type=int, default=0, help="after the files, each of one from every tap")
     parser.add_argument("--unlisted", action="store_true", help="list no tap")
     parser.add_argument("--nodes", type=int, default=64, help="besides the control nodes, and at least 32")
     parser.add_argument("--processes", type=int, default=4, help="that those share")

@@ -175,6 +175,7 @@ class Fleet:
             messages.Inventory: self._inventory,
             messages.ShowCopies: lambda *_: asyncio.sleep(0.002),
         }
+        handlers[messages.Forward] = lambda me, call: self._funnel_of(me).on_forward(call)  # As a collector.
         lists = SettledLists(_ListerSite(self, me))
         handlers[ListBlobs] = lambda _, call: lists.on_list_blobs(call)
         handlers[CountCopies] = lambda _, call: lists.on_count_copies(call)
@@ -228,6 +229,9 @@ class Fleet:
     def _funnel(self, call: api.Call) -> asyncio.Task:
         """Have the relay of some team put a call in a batch."""
         relay = random.choice([relay for relay in self._relays.values() if relay.id not in self.dead])
+        return self._free.spawn(self._funnel_of(relay).ask(call, patience_s=0))
+
+    def _funnel_of(self, relay: api.Member) -> Funnel:
         if relay not in self._funnels:
             peers = MemoryPeers(self.network, relay.address, handlers := {})
             follower = SimpleNamespace(me=relay, peers=peers, way=Way(peers, list), term_id="")
@@ -236,7 +240,7 @@ class Fleet:
             handlers[messages.Forward] = self._funnels[relay][1].on_forward
         follower, funnel = self._funnels[relay]
         follower.heartbeat = replace(self.leader.follower.heartbeat, via=self.leader.me.address)
-        return self._free.spawn(funnel.ask(call, patience_s=0))
+        return funnel
 
     def keep(self, blob: str, size: int, holders) -> Ref:
         for member in map(self.leader.follower.layout.member, holders):
