@@ -14,6 +14,7 @@ from hypersum.plan.manifest import TileEntry
 from hypersum.plan.stored import Ref
 from hypersum.plan.task import Result
 from hypersum.plan.tree import Task
+from hypersum.work.band import lead
 from tests.rounds.memory import Day, Site
 
 
@@ -95,3 +96,39 @@ def test_a_closes_last_additions_are_attempted_again_sooner(ended, again):
     for attempt in plan.start(0, ())[:ended]:
         plan.on_result(attempt, Result((tile,)), 0.3)
     assert len(plan.start(0.7, ())) == again
+
+
+def test_workers_that_have_only_missed_a_heartbeat_leave_their_tasks_to_several_others():
+    tile = TileEntry(FIRST, LAST, Ref("day/tile", ("a", "b", "c"), 0, 1), 1, owner="a")
+    stretch, workers = Stretch(FIRST, LAST, 1), [Worker(name, 1) for name in "abcdef"]
+    additions = [Task(n, 1, 0, stretch, (), (), tuple("abc"), (tile,), (1,), pinned=True) for n in range(6)]
+    partials = [Task(n, 1, None, stretch, (), (), (one,), is_slight=True) for n, one in enumerate("ade")]
+    for tasks, takers in (additions, "bbbccc"), (partials, "bcf"):
+        (plan := schedule.Schedule(workers)).add(tasks, "ade")
+        assert sorted(attempt.worker for attempt in plan.start(0, "ade")) == list(takers)
+
+
+def test_a_round_shares_out_a_silent_owners_tiles(monkeypatch):
+    async def save(site, *given, real=Site.save, **named):
+        return replace(await real(site, *given, **named), holders=(site.name, *set("abc") - {site.name}))
+
+    def adders():
+        return {tile.additions[-1].holders[0] for tile in day.tiles if tile.owner == "b"}
+
+    monkeypatch.setattr(Site, "save", save)
+    (day := Day()).add(200_000, merge=False)
+    monkeypatch.setattr("tests.rounds.memory.lead", partial(lead, down=lambda: {"b"}))
+    assert not day.run(day.plan([day.leaf(1000)]))
+    day.check()
+    assert adders() == {"a", "c"}
+
+
+@pytest.mark.parametrize(("ended", "again"), [(10, 0), (60, 40)])
+def test_a_levels_quickest_tasks_do_not_make_all_the_others_look_slow(ended, again):
+    plan = schedule.Schedule([Worker(str(n), 1) for n in range(100)])
+    tile, stretch = TileEntry(FIRST, LAST, Ref("day/tile", (), 0, 1), 1), Stretch(FIRST, LAST, 1)
+    plan.add([Task(n, 1, 0, stretch, (), (), (str(n),), (tile,), (1,), pinned=True) for n in range(100)])
+    for attempt in plan.start(0, ())[:ended]:
+        plan.on_result(attempt, Result((tile,)), 0.05)
+    assert len(plan.start(0.5, ())) == again
+    assert len(plan.start(2, ())) == 100 - ended

@@ -16,6 +16,7 @@ from hypersum.plan.task import Result
 from hypersum.plan.tree import Task, levels
 from hypersum.work.band import drive, with_stand_ins
 from hypersum.work.batching import Batching
+from hypersum.work.batching import Batching
 from tests.simulation.loop import simulate
 
 NODES, TEAM = 2000, 45
@@ -45,7 +46,9 @@ def test_a_busy_holder_is_waited_for_though_a_publication_is():
         band = first_band(MANY_LEAVES + 1, hours=1)
         order = next(levels(band, {}))[0].order(band, {})
         results = [Result(), Result(lost=order.inputs[0].ref, silent=True)]
-        dispatch = with_stand_ins(band, lambda *_: asyncio.sleep(0, results.pop()), None, tuple, tuple)
+        dispatch = with_stand_ins(
+            band, lambda: lambda *_: asyncio.sleep(0, results.pop()), None, tuple, tuple
+        )
         assert not band.merge and await dispatch("0", order) == Result()
 
     simulate(scenario(), 0)
@@ -72,7 +75,7 @@ def test_nobody_waits_for_stand_ins_once_the_holder_is_back():
             return Result(lost=lost, silent=True) if down() else Result()
 
         async with asyncio.timeout(4):
-            dispatch = with_stand_ins(band, perform, lambda _: asyncio.sleep(200), down, down)
+            dispatch = with_stand_ins(band, lambda: perform, lambda _: asyncio.sleep(200), down, down)
             assert await dispatch("0", order) == Result()
 
     simulate(scenario(), 0)
@@ -160,7 +163,7 @@ def test_a_silent_holder_that_is_up_is_asked_until_it_answers(in_backlog, silent
             asked.append(leaves)
             await asyncio.sleep(300)
 
-        dispatch = with_stand_ins(replace(band, in_backlog=in_backlog), perform, find, tuple, tuple)
+        dispatch = with_stand_ins(replace(band, in_backlog=in_backlog), lambda: perform, find, tuple, tuple)
         async with asyncio.timeout(silent_s + 7):
             assert await dispatch("0", order) == Result()
         assert bool(asked) == asks
@@ -189,10 +192,30 @@ def test_a_close_waits_for_a_silent_nodes_leaf_only_until_it_is_made_again(case,
             return await asyncio.sleep(1, [again if one == leaf else None for one in leaves])
 
         async with asyncio.timeout(2):
-            assert (
-                await with_stand_ins(band, perform, find, tuple, lambda: leaf.holders)("0", order) == Result()
-            )
+            dispatch = with_stand_ins(band, lambda: perform, find, tuple, lambda: leaf.holders)
+            assert await dispatch("0", order) == Result()
         await asyncio.sleep(5)
         assert (sent, len(asked)) == ([leaf, again][:calls], finds)
+
+    simulate(scenario(), 0)
+
+
+def test_a_task_does_not_wait_with_another_of_its_worker_for_a_silent_nodes_leaf():
+    async def scenario():
+        band = first_band(100, hours=1)
+        sound, doubted = (task.order(band, {}) for task in next(levels(band, {}))[:2])
+        leaf = doubted.inputs[0].ref
+
+        async def send(_, orders):
+            if any(one.ref == leaf for order in orders for one in order.inputs):
+                await asyncio.Future()
+            return [Result()] * len(orders)
+
+        async def find(leaves):
+            return await asyncio.sleep(1, [replace(one, holders=("spare",)) for one in leaves])
+
+        dispatch = with_stand_ins(band, lambda: Batching(send), find, tuple, lambda: leaf.holders)
+        async with asyncio.timeout(2):
+            assert await asyncio.gather(dispatch("0", doubted), dispatch("0", sound)) == [Result()] * 2
 
     simulate(scenario(), 0)

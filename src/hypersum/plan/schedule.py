@@ -114,17 +114,22 @@ class Schedule:
             done[self._makers[task.id]] += task.stretch.weight
         return done.values()
 
-    def add(self, tasks: Sequence[Task]) -> None:
-        """Queue each task near its inputs, unless that would overload a worker or part a seat's tasks."""
+    def add(self, tasks: Sequence[Task], absent: Collection[str] = ()) -> None:
+        """Queue each task near its inputs, unless that would overload a worker or part a seat's tasks.
+
+        The `absent` workers' tasks are shared out. From their queues, the first idle worker would take all.
+        """
+        present = [worker for worker in self._team if worker not in absent] or self._team
         load, seated, adopted = dict.fromkeys(self._cores, 0.0), dict[str, str](), Counter[str]()
-        fair = sum(task.stretch.weight for task in tasks) / sum(map(self._cores.__getitem__, self._team))
+        fair = sum(task.stretch.weight for task in tasks) / sum(map(self._cores.__getitem__, present))
         # Pinned tasks stay in key order, so that those which are stolen are neighbours too.
         for task in sorted(
             tasks, key=lambda task: (not task.pinned, 0 if task.pinned else -task.stretch.weight)
         ):
             stays = task.pinned or task.seat or task.has_inputs_near
-            near = [w for w in task.near if self._may(w, task) and (stays or load[w] <= fair)]
-            worker = near[0] if near and stays else min(near or self._team, key=load.__getitem__)
+            able = (w for w in task.near if self._may(w, task) and w not in absent)
+            near = [w for w in able if stays or load[w] <= fair]
+            worker = near[0] if near and stays else min(near or present, key=load.__getitem__)
             if task.kept and near and (owner := task.old[-1].owner) not in ("", worker):
                 # Those that have its copies share an absent owner's tiles, since they must read them whole.
                 worker, adopted[owner] = near[adopted[owner] % len(near)], adopted[owner] + 1
@@ -287,7 +292,9 @@ class Schedule:
 
     def _limit_s(self, task: Task) -> float:
         took = self._took_s.get(task.level)
-        usual_s = SLOW_FACTOR * took[len(took) // 2] if took else 4 * SLOW_S
+        usual_s = SLOW_FACTOR * took[len(took) // 2] if took else 0
+        if not took or len(took) < self._unfinished[task.level]:  # The quickest say little of the rest.
+            usual_s = max(usual_s, 4 * SLOW_S)
         limit_s = max(usual_s, SLOW_S_EACH * max(task.stretch.weight, self._shares.get(task.id, 0)))
         if (task.kept or task.has_inputs_near) and self._patience == 1:
             is_last = took and len(took) >= LAST_SHARE * self._unfinished[task.level]

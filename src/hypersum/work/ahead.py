@@ -65,7 +65,7 @@ class Ahead:
         band, schedule = self._band, Schedule(self._band.team, self._band.guests)
         next(tree := levels(band, schedule.results))
         schedule.results.update((attempt.task.id, result) for attempt, result in self._promised.items())
-        schedule.add(next(tree, []))
+        schedule.add(next(tree, []), down)
         attempts = schedule.start(0, down)
         samples = sorted(mark for result in self._promised.values() for mark in result.marks)
         # Those that have only a scanner's old row may be hundreds, and will probably gain nothing.
@@ -77,20 +77,22 @@ class Ahead:
             self._sent[attempt.worker, attempt.task.id] = order, call
 
     async def dispatch(self, attempt: Attempt, order: Order) -> Result:
-        if promise := self._promised.get(attempt):
+        if self._promised and attempt.task.level == 1:
+            promise = self._promised.get(attempt) or self._promise(attempt)
             held = replace(order, cuts=self._band.cuts_within(order.lo, order.hi), held=promise.tiles[0].ref)
             if (result := await self._dispatch(attempt.worker, held)).lost:
                 return result
             self._marks[promise.tiles[0].ref] = result.marks
             return promise
-        if self._timer and attempt.task.level > 1:
+        if self._timer:
             self._timer.cancel()
+            self._promised = {}  # A partial that is lost from here on is made again on a disk.
         sent, call = self._sent.pop((attempt.worker, attempt.task.id), (None, None))
-        # One that has given up on a partial may have asked too soon.
         if call and sent == order:
             had_ended = call.done()
             with suppress(*[Unavailable] * had_ended):
-                if not (result := await call).lost or not had_ended:
+                # If a gatherer has answered that it lacks its partial, it may have been asked too soon.
+                if not (result := await call).lost or (result.silent and not had_ended):
                     return result
         marks = [self._marks[one.ref] for one in order.inputs if one.ref in self._marks]
         if marks and len(marks) == len(order.inputs) and self._is_idle(attempt.task, marks):

@@ -41,9 +41,11 @@ FindStandIns = Callable[[tuple[Ref, ...]], Awaitable[list[Ref | None]]]
 
 
 def with_stand_ins(
-    band: Band, dispatch: Dispatch, find: FindStandIns, down: Nodes, absent: Nodes
+    band: Band, new_dispatch: Callable[[], Dispatch], find: FindStandIns, down: Nodes, absent: Nodes
 ) -> Dispatch:
     """Return a `Dispatch` whose attempt, if it can't read a leaf, goes on with one that is made again."""
+    # Orders that share a call end together, so those that may wait for a silent node have calls of their own.
+    dispatch, dispatch_doubted = new_dispatch(), new_dispatch()
     known, clock = dict[Ref, Ref](), asyncio.get_running_loop().time
     is_patient = band.is_background or band.is_long
     patience_s = BACKLOG_PATIENCE_S if band.is_background and band.is_long else PATIENCE_S * is_patient
@@ -76,7 +78,7 @@ def with_stand_ins(
         if not (doubted and (doubted := doubted & all_leaves().keys())):
             return await dispatch(worker, order)
         finding = learning(tuple(leaf for leaf in all_leaves() if leaf.holders[0] in gone))
-        running = asyncio.ensure_future(dispatch(worker, order))
+        running = asyncio.ensure_future(dispatch_doubted(worker, order))
         try:
             await asyncio.wait([running, finding], return_when=asyncio.FIRST_COMPLETED)
         except asyncio.CancelledError:
@@ -193,7 +195,8 @@ async def drive(
 
     try:
         for tasks in levels(band, schedule.results):
-            schedule.add(tasks)
+            # In a long wait a busy node soon answers again, and should then find its tasks.
+            schedule.add(tasks, () if band.is_background or band.is_long else down())
             half_s = 0.0
             while not schedule.finished:
                 started = schedule.start(clock(), down())
