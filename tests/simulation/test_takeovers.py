@@ -21,6 +21,7 @@ from hypersum.node.team_heartbeats import ECHO_S
 from hypersum.plan import bands
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
+from hypersum.protocol.uploads import OpenUpload
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits
 from tests.simulation.captures import file_of
@@ -114,6 +115,42 @@ def test_the_first_heartbeat_does_not_wait_for_the_relays_of_a_silent_zone(large
         assert now_s() - began_s < ECHO_S + 2 * GREETING_S
         assert coordinator.state.quiet | coordinator.state.down == {member.id for member in zone}
         assert not await cluster.ask(api.ListDays())
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("silent", [False, True])
+def test_a_new_term_answers_only_once_its_own_node_knows_whom_not_to_call(large_heartbeats, silent):
+    async def scenario():
+        cluster = await started(18)
+        [first], worker = coordinators(cluster), cluster.members[-1]
+        coordinator = await replace_coordinator(cluster, {first, worker}, silent=silent)
+        began_s, follower = now_s(), coordinator.term.follower
+        await cluster.host(cluster.members[int(follower.me.id)]).process.spawn(
+            coordinator.answer(api.GetStamp())
+        )
+        assert worker.id in follower.asked_last
+        assert now_s() - began_s < ECHO_S * silent + 2 * GREETING_S
+
+    simulate(scenario(), 0)
+
+
+def test_the_nodes_go_on_standing_back_while_a_new_term_opens(large_heartbeats):
+    async def scenario():
+        cluster = await started(18)
+        [(first, coordinator)], follower = (
+            coordinators(cluster).items(),
+            cluster.host(cluster.members[5]).node.follower,
+        )
+        upload = OpenUpload("tap", (4,), nonce=b"large")
+        await cluster.on(host := cluster.host(first), host.node.ingest.open(upload, b""))
+        await until(lambda: follower.stands_back, 5)
+        await asyncio.sleep(SLOW_HEARTBEAT_S)
+        replacing = asyncio.ensure_future(replace_coordinator(cluster, {first, cluster.members[-1]}))
+        while not replacing.done() or replacing.result().heartbeats.beats < 3:
+            assert follower.stands_back
+            await asyncio.sleep(0.01)
+        assert follower.term_id != coordinator.term.witness.term_id
 
     simulate(scenario(), 0)
 

@@ -95,7 +95,7 @@ class Heartbeats:
     def __init__(self, term: Term, journal: Journal) -> None:
         self.beats = 0
         self._term, self._state, self._journal = term, term.state, journal
-        self._begun = 0
+        self._begun = self._left = 0
         self._teams = Teams()
         self._sent_s: dict[str, float] = {}  # Each node's last echo, by its own clock.
         self._echoed: dict[str, tuple[int, float]] = {}  # The last beat that each answered, and when.
@@ -123,6 +123,19 @@ class Heartbeats:
         """Begin the next beat as soon as possible."""
         self._hurry.set()
 
+    async def tell_of_misses(self) -> None:
+        """Return once the nodes that have been missed are named in a beat that has left.
+
+        Until then even the coordinator's own node would call them, and wait for their silence to end.
+        """
+        wanted = self._begun + 1
+        async with self._ended:
+            await self._ended.wait_for(lambda: self._left >= wanted or not self._has_untold_misses())
+
+    def _has_untold_misses(self) -> bool:
+        follower = self._term.follower
+        return not self._state.quiet <= {follower.me.id, *follower.asked_last}
+
     async def tell_all(self) -> None:
         """Return once every node has the present tokens, or can't be sure that it has."""
         await self.fresh()
@@ -149,7 +162,7 @@ class Heartbeats:
             async with self._ended:
                 self.beats += 1
                 self._ended.notify_all()
-            every_s = interval_s(len(self._state.members))
+            every_s = 0 if self._has_untold_misses() else interval_s(len(self._state.members))
             await wait_at_most(self._hurry, max(0.05, started_s + every_s - monotonic()))
 
     async def _beat(self) -> None:
@@ -186,7 +199,8 @@ class Heartbeats:
             strained=backlog or state.adding_much,
             rebuilding=state.rebuilding,
             trusted=trusted,
-            stands_back=state.stands_back,
+            # A term looks for the signs of a close only once it has opened, which takes up to two beats.
+            stands_back=state.stands_back or (self.beats < 2 and self._term.follower.stands_back),
             table_waits=self._term.table_waits(),
             repair_share=self._term.repair_share,
             owed_share=self._term.owed_share,
@@ -196,6 +210,9 @@ class Heartbeats:
         )
         beat = self._term.follower.signing.heartbeat(beat, view)
         self._on_echoes(TeamEchoes({me.id: (await self._term.follower.on_heartbeat(beat), 0)}))
+        async with self._ended:
+            self._left = self._begun
+            self._ended.notify_all()
         # A node that has been given up on says so itself when it is back. But each term tries it first.
         self._knocked_s = {n: at_s for n, at_s in self._knocked_s.items() if monotonic() - at_s < KNOCK_S}
         tried = {node for node in state.down if state.misses.get(node, 0) >= DOWN_MISSES}

@@ -46,6 +46,7 @@ class Opening:
         """Return once the catalog is proven, or known to be an old one."""
         state = self._state
         await self._heartbeats.reach(1)
+        await self._heartbeats.tell_of_misses()
         if state.unproven:
             stored = await self._term.commits.catalog.read(OLD + MEMBERS)
             self._old_members = {member.id: member for member in under(stored, OLD + MEMBERS, Member)}
