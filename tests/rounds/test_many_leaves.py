@@ -16,7 +16,6 @@ from hypersum.plan.task import Result
 from hypersum.plan.tree import Task, levels
 from hypersum.work.band import drive, with_stand_ins
 from hypersum.work.batching import Batching
-from hypersum.work.batching import Batching
 from tests.simulation.loop import simulate
 
 NODES, TEAM = 2000, 45
