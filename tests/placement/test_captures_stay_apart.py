@@ -101,31 +101,48 @@ def test_draining_the_absent_one_of_two_machines_ends_the_wait(tmp_path):
     run(scenario, tmp_path, give_up_node_s=600)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N1202: the journal mustn't wait for a machine")
-def test_a_receipt_is_on_three_machines_though_one_goes_just_before_its_batch_is_written(tmp_path):
+@pytest.mark.parametrize("takeover", [False, True])
+@pytest.mark.parametrize("shape", ["aaa aaa aaa", "a a a", "aa bb cc"])
+def test_a_receipt_is_on_three_machines_though_one_goes_just_before_its_batch_is_written(
+    tmp_path, shape, takeover
+):
     async def scenario(site):
-        machines, save, held = await found(site, "aaa aaa aaa"), Storage.save, []
+        machines, save, acks = await found(site, shape), Storage.save, []
         leader = await site.coordinator()
         away, state = next(nodes for nodes in machines if leader not in nodes), await coordinator(site)
+        has_gone = asyncio.Event()
 
         async def saving(storage, *given, **named):
-            if state.index.day(DAY).receipts and away[0].running:
+            if state.index.day(DAY).receipts and not has_gone.is_set():
+                has_gone.set()
                 site.stop(*away)
-            ref = await save(storage, *given, **named)
-            if ref.blob.startswith("journal/"):
-                held.append({storage.follower.layout.member(slot).machine for slot in ref.holders})
-            return ref
+            return await save(storage, *given, **named)
 
         async def admitting(offers, *given, admit_all=Offers.admit_all):
             """The acknowledgement counts as it leaves, since its node may be on the machine that goes."""
             answers = await admit_all(offers, *given)
-            acks.extend(one for one in answers if isinstance(one, Admitted) and one.verdict.ack)
+            if any(isinstance(one, Admitted) and one.verdict.ack for one in answers):
+                copies = sound_copies(site.machines)
+                acks.append(min(len({n.runs_on for n in copies[r.blob]}) for r in offers.journal.refs()))
             return answers
 
-        acks = []
-        with patch.object(Storage, "save", saving), patch.object(Offers, "admit_all", admitting):
-            await asyncio.wait([asyncio.ensure_future(site.send(capture(DAY, 0)))], timeout=30)
-        assert not acks or min(map(len, held)) == 3
+        with (
+            patch.object(Storage, "save", saving),
+            patch.object(Offers, "admit_all", admitting),
+            patch.object(Audit, "_mend", lambda *given, **named: None),  # It may come too late.
+        ):
+            sending = asyncio.ensure_future(site.send(capture(DAY, 0)))
+            await has_gone.wait()
+            await asyncio.sleep(30)
+            assert not acks
+            await site.ask(api.GetDay(DAY))  # Nothing else waits for the machine.
+            if takeover:
+                site.stop(leader)
+                await site.start(leader, *away)
+            else:
+                await site.start(*away)
+            await sending
+        assert set(acks) == {3} and (await coordinator(site)).index.day(DAY).receipts == 1
 
     run(scenario, tmp_path, give_up_node_s=600)
 

@@ -138,7 +138,7 @@ class Coordinator:
         self.janitor = Janitor(term, self.heartbeats, index, journal, self.rounds)
         self._admin = admin = Admin(term, admin_token)
         self.taps = admin.taps
-        self._decisions, self._holders = decisions, JournalHolders(term, journal.notes)
+        self._decisions, self._holders = decisions, JournalHolders(term, journal)
         self.readers = readers = Readers()
         self._days = days = Days(term, index, self.rounds, self.tabler, doubts, self.janitor.room, readers)
         self._signers = signers = Signers(term, index, days)

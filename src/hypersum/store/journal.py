@@ -12,7 +12,7 @@ import asyncio
 import logging
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from math import inf
 
 import zstandard
@@ -86,6 +86,7 @@ class _Pending(Struct, frozen=True):
     deletes: tuple[str, ...] = ()
     authority: str = ""  # Under which all of its blobs are signed, if they are.
     is_broken: bool = False  # It is owed a checkpoint: see `Journal.mend`.
+    is_cramped: bool = False  # See `Journal.on_cramped`.
 
 
 def journalled(puts: Mapping[str, bytes], deletes: Sequence[str] = ()) -> Changes:
@@ -116,6 +117,7 @@ class Journal:
         self._wanted, self._progressed = asyncio.Event(), asyncio.Condition()
         self._failure, self._is_too_long = "", asyncio.Event()
         self._breaks = self._mended = 0  # Calls of `mend`, and those that a checkpoint has followed.
+        self._cramps = self._eased = 0  # The same for `on_cramped`.
 
     @classmethod
     async def attach(cls, commits: Commits, lineage: bytes, authority: str = "") -> "Journal":
@@ -134,6 +136,7 @@ class Journal:
         journal = commits.observer = cls(commits, lineage, pending.after, unwritten)
         journal._blobs = {key: _refs_in(key, v) for key, v in entries.items() if key.startswith(BLOBS)}
         journal.notes, journal._authority, journal._breaks = entries, authority, int(pending.is_broken)
+        journal._cramps = int(pending.is_cramped)
         return journal
 
     def refs(self) -> list[Ref]:
@@ -150,7 +153,8 @@ class Journal:
         more, self._unnoted = self._unnoted, {}
         pending = _Pending()
         if self.written and len(owed.puts) + len(owed.deletes) <= MAX_PENDING:
-            pending = _Pending(self.written, tuple(owed.puts), owed.deletes, self._authority, self._is_broken)
+            debts = self._is_broken, self._eased < self._cramps
+            pending = _Pending(self.written, tuple(owed.puts), owed.deletes, self._authority, *debts)
         if pending != self._noted:
             more[PENDING], self._noted = records.encode(pending), pending
         return {key: value for key, value in more.items() if not key.startswith(tuple(deletes))}
@@ -180,6 +184,23 @@ class Journal:
                 raise Unavailable(
                     f"the catalog's last changes are not yet copied to the nodes: {cause}"
                 ) from None
+
+    def on_cramped(self) -> None:
+        """Note that a blob has been saved on too few machines. Only `spread` waits for that to be undone."""
+        self._cramps += 1
+
+    async def spread(self) -> None:
+        """Return once all that is written is on enough machines, so that a tap may forget its file."""
+        if (wanted := self._cramps) <= self._eased:
+            return
+        self._is_too_long.set()
+        while self._eased < wanted and self._cramps == wanted and not self._failure:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(PATIENCE_S), self._progressed:
+                    await self._progressed.wait()
+        if self._eased < self._cramps:
+            raise Busy("too few machines have taken the record of this upload: send the file again")
+        await self._commits.flush()  # The next coordinator would delete a checkpoint that the catalog lacks.
 
     def mend(self) -> None:
         """Write a checkpoint before any more is answered, since the earlier blobs can't be relied on."""
@@ -236,7 +257,7 @@ class Journal:
 
     async def _checkpoint(self, save: Save) -> Batch:
         """What it returns lacks the receipts."""
-        breaks, parts = self._breaks, list[Ref]()
+        breaks, cramps, parts = self._breaks, self._cramps, list[Ref]()
         self._drafts[id(parts)] = parts
         try:
             batch, ref = await self._save_catalog(save, parts)
@@ -251,7 +272,7 @@ class Journal:
             del self._blobs[other]
             self._unnoted.pop(other, None)
         self._commits.stage({}, replaced[: 2 * MAX_BATCHES])
-        self._mended = max(self._mended, breaks)
+        self._mended, self._eased = max(self._mended, breaks), max(self._eased, cramps)
         return batch
 
     async def _save_catalog(self, save: Save, parts: list[Ref]) -> tuple[Batch, Ref]:
@@ -286,3 +307,5 @@ class Journal:
                 self._is_too_long.clear()
                 await self._persistently(lambda: self._checkpoint(save))
                 rested_s = now_s() + CHECKPOINT_GAP_S
+                async with self._progressed:
+                    self._progressed.notify_all()

@@ -151,6 +151,11 @@ class Redundancy:
     def machines_survived(self) -> int:
         return min([most_survived(self._state.layout, self._state.down), *self._survived.values()])
 
+    def doubled_groups(self) -> list[str]:
+        """Return those whose blobs outlasted fewer machines than they could, when they were last audited."""
+        most = most_survived(self._state.layout, self._state.down) if self._survived else 0
+        return [group for group, machines in self._survived.items() if machines < most]
+
     def record_section(self, section: str, sizes: Mapping[Days, int]) -> None:
         self.sections_to_audit.discard(section)
         self._reader.uncounted.discard(section)

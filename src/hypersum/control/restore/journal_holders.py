@@ -17,7 +17,7 @@ from hypersum.plan.stored import Ref
 from hypersum.protocol.api import Member
 from hypersum.protocol.placement import COPIES, Layout
 from hypersum.protocol.witness import journal_blob
-from hypersum.store.journal import PENDING, Batch
+from hypersum.store.journal import PENDING, Batch, Journal
 
 NAMED = f"{PENDING}-names"  # A restore deletes it with the journal's other notes.
 
@@ -27,9 +27,9 @@ def _in_service(members: Iterable[Member]) -> frozenset[str]:
 
 
 class JournalHolders:
-    def __init__(self, term: Term, entries: Mapping[str, bytes]) -> None:
-        self._term, self._state = term, term.state
-        (self._noted,) = under(entries, NAMED, frozenset[str]) or [frozenset[str]()]
+    def __init__(self, term: Term, journal: Journal) -> None:
+        self._term, self._state, self._journal = term, term.state, journal
+        (self._noted,) = under(journal.notes, NAMED, frozenset[str]) or [frozenset[str]()]
         # The nodes that are in service according to what has been written.
         self._named = self._noted or _in_service(term.state.members.values())
 
@@ -48,6 +48,8 @@ class JournalHolders:
         serving = (member for member in state.members.values() if member.state == "in")
         if len(ref.holders) < COPIES and sum(1 for _ in serving) >= COPIES + 2:
             state.require_all_copies([ref])
+        if not self._term.follower.layout.were_solid([ref.holders], layout):
+            self._journal.on_cramped()
         return ref
 
     def _is_on_named_nodes(self, ref: Ref, before: Layout) -> bool:

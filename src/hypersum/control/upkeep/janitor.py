@@ -241,6 +241,9 @@ class Janitor:
             log.warning("the disks are full, so the published captures of %s go early", day.day)
             self._expire(day)
         if routine:
+            for group in redundancy.doubled_groups():  # The blobs that shared a machine may have gone.
+                if group not in self._waiting:
+                    self._look_again(group, eager=False)
             self._leave_settled_days()
             self.room.note_routine_pass()
             rest_s = REST_FACTOR * (time.process_time() - started_s) if len(state.members) > 32 else 0
@@ -360,8 +363,7 @@ class Janitor:
         self._waiting.pop(group, None)
         if trouble or (group in state.groups and state.groups[group].leaving):
             eager = bool(trouble.orders) and not (done and trouble == before) if trouble else not settled
-            due_s = monotonic() + state.settings.audit_every_s * max(1, len(self._waiting) / GROUPS_A_TURN)
-            self._waiting[group] = _Waiting(due_s, self._heartbeats.beats, eager)
+            self._look_again(group, eager=eager)
         lost = Counter((kept.kind, kept.days) for kept in (trouble.lost if trouble else ()))
         # With strays yet to be looked for, it may only be somewhere else.
         for kind, days in lost if not self.redundancy.nodes_to_audit and not self._term.disturbed else ():
@@ -369,6 +371,10 @@ class Janitor:
                 self._journal.mend()
             elif kind == "matrix" and self._reader.has_read(self._index.day(days[0])):
                 self._rounds.on_damage(days[0])
+
+    def _look_again(self, group: str, *, eager: bool) -> None:
+        rest_s = self._state.settings.audit_every_s * max(1, len(self._waiting) / GROUPS_A_TURN)
+        self._waiting[group] = _Waiting(monotonic() + rest_s, self._heartbeats.beats, eager)
 
     def _prune(self) -> None:
         state, index = self._state, self._index

@@ -42,6 +42,12 @@ class _Taken(NamedTuple):
 _Decided = Verdict | _Taken | Admitted | Exception
 
 
+def _frees_tap(answer: _Decided) -> bool:
+    if isinstance(answer, Verdict):
+        return bool(answer.ack)
+    return isinstance(answer, _Taken) and bool(answer.places)
+
+
 def _rests_on_catalog(answer: _Decided) -> bool:
     """What a refusal says of the counted files must be current, and must last. A suspicion may end in one."""
     if isinstance(answer, Verdict):
@@ -110,6 +116,8 @@ class Offers:
         if resting := [at for at, one in enumerate(found) if _rests_on_catalog(one)]:
             try:
                 await self.journal.secure(patiently=True)
+                if resting := [at for at in resting if _frees_tap(found[at])]:
+                    await self.journal.spread()
             except Unavailable as error:
                 for at in resting:
                     found[at] = error
