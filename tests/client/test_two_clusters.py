@@ -3,6 +3,7 @@
 import errno
 import fcntl
 import os
+import resource
 import shutil
 import struct
 from contextlib import closing
@@ -307,6 +308,7 @@ def reading(sites, tmp_path, monkeypatch):
             patch.setenv("XDG_STATE_HOME", str(tmp_path / "other-state"))
             for name in "_make_board", "_publish":
                 patch.setattr(posts, name, refuse)
+            patch.setattr(os, "setxattr", refuse)
             others, sites.watchers = sites.watchers, own
             own or sites.start(sites.second, "second.toml", **options)
             sites.rotate(0)
@@ -393,6 +395,37 @@ def test_a_claim_with_a_named_tap_is_seen_from_a_container_that_has_only_an_inne
     monkeypatch.setattr(posts, "STOPPED_S", 0)
     run_above() if ending == "it returns" else take_over(Sender(sites), [sites.folder])
     assert not send(Sender(sites), [sites.folder], remove_sent=True).failures and not sites.names()
+
+
+def test_a_claim_is_seen_from_an_inner_folder_that_its_watcher_cannot_mark(sites, reading):
+    sites.watchers.pop("first.toml").close()
+    shutil.rmtree(sites.folder / POSTS)
+    reading(folder=sites.folder.parent, tap="east")
+    assert len(posts.posted_in(sites.folder)) == 1  # As a container that has only this folder finds them.
+    reading(stops=True)
+    sites.start(sites, "first.toml", remove_sent=True)
+    assert len(sites.rotate(3)) == 3
+
+
+@pytest.mark.parametrize("tap", [None, "east"])
+def test_a_read_only_watcher_of_many_folders_locks_only_those_that_need_it_most(
+    sites, reading, monkeypatch, tap
+):
+    def locked():
+        return {folder.name for folder in (sites.folder, *inner) if posts._locked_in(folder)}
+
+    sites.watchers.pop("first.toml").close()
+    for age, folder in enumerate(inner := [sites.folder / str(number) for number in range(30)]):
+        folder.mkdir()
+        os.utime(folder, (0, 1000 - age))
+    monkeypatch.setattr(resource, "getrlimit", lambda _: (12, 12))
+    reading(tap=tap)
+    assert locked() == {"east", "0", "1"}
+    (inner[20] / POSTS).mkdir()
+    (inner[20] / POSTS / "name").write_bytes(b"a container's")
+    os.utime(inner[20], (0, 0))
+    reading()
+    assert locked() == {"east", "0", "20"}
 
 
 def test_a_marked_folder_stays_empty(sites, apart):

@@ -20,10 +20,12 @@ it. Unlike a hidden folder, that takes no room, and lets an emptied folder be re
 
 import errno
 import os
+import resource
 import stat
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import closing, suppress
+from heapq import nlargest
 from pathlib import Path
 
 import msgspec
@@ -213,7 +215,7 @@ class Poster:
         self._unlock(list(self._boards))
 
     def mark(self, stamps: Mapping[Path, object]) -> list[Path]:
-        """Mark these inner folders, and again when they change. Return those that can have no attributes."""
+        """Mark these inner folders, and again when they change. Return those that take no mark."""
         before, data = self._marked, msgspec.json.encode(self._post)
         self._marked = {
             folder: old
@@ -223,10 +225,12 @@ class Poster:
         }
         return [folder for folder, (_, is_able) in self._marked.items() if not is_able]
 
-    def keep_up(self, folders: Iterable[Path], proofs_in: Callable[[Path], set[bytes]]) -> None:
+    def keep_up(
+        self, watched: Collection[Path], inner: Iterable[Path], proofs_in: Callable[[Path], set[bytes]]
+    ) -> None:
         """Post in each of these real folders, and say there what has been sent, if anybody has asked."""
-        needless = set(self._boards)
-        for folder in folders:
+        unwritable = dict[Path, set[str]]()  # With the names in their hidden ones.
+        for folder in {*watched, *inner}:
             names = set[str]()
             try:
                 names = {path.name for path in paths.listed(folder / POSTS)}
@@ -239,16 +243,35 @@ class Poster:
                 pass  # Scans report a missing folder.
             except OSError as error:
                 if error.errno in _UNWRITABLE:
-                    needless.discard(folder)
-                    self._lock(folder, proofs_in(folder) if "asked" in names else set())
-                is_posted = {self._name, key_of(self._post.cluster) + _LOCKED} & names
-                if not (self._has_failed or is_posted):
+                    unwritable[folder] = names
+                if not (self._has_failed or self._is_posted(names)):
                     self._has_failed = True
                     self._on_note(
                         f"{folder / POSTS}: {error.strerror}: if another cluster's watcher removes files "
                         "there, have that run beside this one once, so that it posts this one's claim"
                     )
-        self._unlock(needless)
+        locked = self._to_lock(unwritable, watched)
+        self._unlock(self._boards.keys() - locked)
+        for folder in locked:
+            self._lock(folder, proofs_in(folder) if "asked" in unwritable[folder] else set())
+
+    def _is_posted(self, names: set[str]) -> bool:
+        return self._name in names or key_of(self._post.cluster) + _LOCKED in names
+
+    def _to_lock(self, folders: Mapping[Path, set[str]], watched: Collection[Path]) -> Collection[Path]:
+        """Each takes a descriptor, and uploads need those too.
+
+        A watcher that sees only an inner folder makes a hidden one there, which then comes before the rest.
+        """
+
+        def need(folder: Path) -> tuple[bool, bool, bool, int]:
+            names, changed_ns = folders[folder], 0
+            with suppress(OSError):
+                changed_ns = folder.stat().st_mtime_ns
+            return folder in watched, bool(names) and not self._is_posted(names), "asked" in names, changed_ns
+
+        most = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4
+        return folders if len(folders) <= most else nlargest(most, folders, need)
 
     def _lock(self, folder: Path, proofs: set[bytes]) -> None:
         with suppress(OSError):
@@ -301,12 +324,12 @@ class Poster:
 
 
 def _mark(folder: Path, name: str, data: bytes) -> bool:
-    """Return False if its file system has no attributes. Setting one changes the folder's stamp."""
+    """Return whether the folder has the mark. Setting it changes the folder's stamp."""
     try:
         if name not in os.listxattr(folder) or os.getxattr(folder, name) != data:
             os.setxattr(folder, name, data)
-    except OSError as error:
-        return error.errno != errno.ENOTSUP
+    except OSError:
+        return False
     return True
 
 

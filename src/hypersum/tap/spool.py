@@ -107,7 +107,7 @@ class Spool(Driver):
         editions = [(book.edition, len(self.archived[tap])) for tap, book in self.books.items()]
         if editions != self._proofs[0]:
             self._proofs = editions, cache(self._proofs_in)
-        self.poster.keep_up({*self._reals, *map(self.real_folder, (*self._links, *inner))}, self._proofs[1])
+        self.poster.keep_up(self._reals, map(self.real_folder, (*self._links, *inner)), self._proofs[1])
 
     def inner_names(self, tap: str) -> set[str]:
         """Return the names of the tap's folders that another watcher may have been given."""
