@@ -23,6 +23,7 @@ from tests.support.ops.backups import read_backup
 
 # Listed, not searched for, so that an archive can't go missing unnoticed.
 RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0", "0.10.0"]
+RELEASES += ["0.11.0-early"]  # Written at 86c66224, from which sites may have installed it.
 FIRST = ["north/first.pcap", "south/second.pcapng.gz"]
 SECOND = [*FIRST, "north/third.erf"]
 UNPUBLISHED, GROWN = "south/fourth.pcap", "north/grown.pcap"
@@ -33,6 +34,7 @@ since_0_7 = pytest.mark.parametrize("unpacked", RELEASES[RELEASES.index("0.7.0")
 def unpacked(request, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     unpack(request.param)
+    return request.param
 
 
 @pytest.fixture
@@ -40,6 +42,8 @@ def node(unpacked, tmp_path):
     """The released node's folder, with its disk and catalog, and not yet started."""
     make_blank_cluster(directory := tmp_path / "running")
     shutil.copytree("cluster", directory, dirs_exist_ok=True)
+    if unpacked in RELEASES[RELEASES.index("0.11.0-early") :]:  # Their labels show that the folder is a copy.
+        run("cluster", "new-disk", directory / "nodes/0", "--used")
     yield directory
     local.down(directory)
 
