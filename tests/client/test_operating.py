@@ -14,9 +14,11 @@ from hypersum.cli.status import usage_row
 from hypersum.client.cluster import Cluster
 from hypersum.client.progress import progress
 from hypersum.errors import NotFound
+from hypersum.periods import start_s
 from hypersum.protocol import api
 from hypersum.protocol.copies import DayUsage
 from hypersum.store.folder import Folder
+from tests.capture import forms
 from tests.client.commands import COMMAND, Traffic, health, json_lines, run, wait_for, write
 
 
@@ -58,6 +60,15 @@ def test_a_refused_build_publishes_nothing_and_status_shows_what_is_left_out(day
         ("b.pcap", False, 70),
     ]
     assert (report.version, report.included_windows, report.pending_windows) == (1, 1, 1)
+
+
+def test_each_window_of_a_file_that_grew_between_builds_is_reported_once(day, tmp_path):
+    data = forms.bulk([start_s(day)] * 250_000, range(250_000))
+    for packets in 40_000, 100_000, 170_000, 180_000, 250_000:
+        run("build", write(tmp_path / "east/a.pcap", data[: 24 + 36 * packets]), "--out", tmp_path / "store")
+    report = progress(Folder(tmp_path / "store"), day)
+    assert (report.included_windows, report.included_packets) == (3, 250_000)
+    assert [receipt.windows for receipt in report.receipts] == [(), ((0, 1),), (), (), ((1, 3),)]
 
 
 def test_a_tap_token_sends_as_its_own_tap_until_it_is_revoked(client, day, tmp_path):

@@ -1,11 +1,13 @@
 """Exactly which windows of which receipts a day's newest snapshot does and does not include."""
 
+from collections import defaultdict
+
 from msgspec import Struct
 
 from hypersum.capture.census import WINDOW_PACKETS
 from hypersum.capture.holes import joined, within
 from hypersum.client.cluster import Cluster
-from hypersum.plan.receipt import VOID, Receipt
+from hypersum.plan.receipt import VOID, Receipt, Segment
 from hypersum.protocol import api
 from hypersum.store.source import Source
 
@@ -15,7 +17,7 @@ Runs = tuple[tuple[int, int], ...]  # Half-open runs of window indexes.
 class ReceiptWindows(Struct, frozen=True):
     """A receipt's part in one day. A window that crosses an hour is listed under both.
 
-    A window that several appends share is among the `windows` of the last, which completes it.
+    A window that a growing file's receipts share is among the `windows` of the last, which completes it.
     """
 
     number: int
@@ -56,19 +58,25 @@ def progress(source: Source, day: str) -> Progress:
         is_compacted = any(0 < receipt.compacts_from <= included for receipt in listed[included:])
         if not is_compacted and _cutoffs(source, day)[0] == life:
             break
-    # By the identity that they continue, the first window of appends that begin within one.
-    continued = {
-        parent.identity: window
-        for receipt in listed
-        if (parent := receipt.segment.parent) and parent.packets % WINDOW_PACKETS
-        for window in [parent.packets // WINDOW_PACKETS]
-        if any(hour.windows[0][0] == window for hour in receipt.hours)
-    }
+    # Those that begin within a window, by their first packet and the number of packets before them.
+    continuing = defaultdict[tuple[bytes, int], list[Segment]](list)
+    for receipt in listed:
+        window, within_window = divmod(receipt.first, WINDOW_PACKETS)
+        if within_window and any(hour.windows[0][0] == window for hour in receipt.hours):
+            continuing[receipt.segment.head, receipt.first].append(receipt.segment)
+
+    def unfinished(segment: Segment) -> int | None:
+        is_continued = any(
+            later.parent.identity == segment.identity if later.parent else segment.begins_like(later)
+            for later in continuing.get((segment.head, segment.end), ())
+        )
+        return segment.end // WINDOW_PACKETS if is_continued else None
+
     receipts = [
         _describe(
             receipt,
             number,
-            continued.get(receipt.segment.identity),
+            unfinished(receipt.segment),
             included=number <= included and number not in left_out,
             published=number <= published,
         )
