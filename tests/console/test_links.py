@@ -70,6 +70,44 @@ def test_a_link_keeps_the_earlier_days_of_its_findings(browser, changing, tmp_pa
     assert not texts(browser, ".caveat a")
 
 
+def test_a_visit_to_another_view_keeps_the_earlier_days_too(browser, changing, tmp_path):
+    sign_in(browser, changing, f"day={DAY}")
+    wait_for(browser, ".findings li", SCANNER)
+    add_scan(tmp_path, FIRST, 9)
+    click(browser, ".fan-out a", SCANNER)
+    wait_for(browser, ".figures", "Packets sent")
+    assert not texts(browser, ".caveat")
+    click(browser, "nav a", "Hunt")
+    wait_for(browser, ".caveat", f"compared with {FIRST}, which has changed")
+    assert scans(browser) == 1
+
+
+def test_compared_nights_are_charted_by_their_own_hours(browser, running):
+    sign_in(browser, running, f"view=compare&day={NIGHT}&against={NIGHT_BEFORE}")
+    wait_for(browser, ".hours .chart")
+    assert [text.partition(" on ")[0] for text in texts(browser, ".hours .bar title")] == [
+        f"{day} {hour:02}:00 UTC: {packets + hour**2 + 1 + hour} packets"
+        for day, hours, packets in [
+            *[(BEFORE, (22, 23), 110), (DAY, (0, 1), 120)],
+            *[(FIRST, (22, 23), 100), (BEFORE, (0, 1), 110)],
+        ]
+        for hour in hours
+    ]
+    click(browser, ".hours .bar", f"{FIRST} 23:00")
+    wait_for(browser, ".figures", "Packets653L")
+
+
+def test_compared_versions_are_named_in_their_columns_and_over_their_caveats(browser, changing, tmp_path):
+    build([write_captures(tmp_path / "late", {(DAY, 9): SCAN}, "late")], tmp_path / "store", jobs=1)
+    sign_in(browser, changing, f"view=compare&day={DAY}&version=2&against={DAY}&against_version=1")
+    wait_for(browser, ".totals th")
+    names = [f"{DAY}, version {number}" for number in (2, 1)]
+    assert texts(browser, ".totals th")[1:3] == names
+    assert texts(browser, ".side-notes h2") == [f"Caveats of {name}" for name in names]
+    is_shown = [one.is_displayed() for one in wait_for(browser, ".side-notes")]
+    assert is_shown == [bool(texts(browser, f".side-notes:nth-of-type({n}) .caveat")) for n in (1, 2)]
+
+
 def test_a_version_of_an_earlier_day_that_is_gone_fails_only_the_findings(browser, running):
     sign_in(browser, running, f"day={DAY}&version={FIRST}:7,{DAY}:1")
     wait_for(browser, ".findings .failure", FIRST)

@@ -90,6 +90,9 @@ class Pins:
         """Keep a view's snapshots for its page's panels, and describe it."""
         chosen, notes, of_lists = view.asked, view.notes(), list_notes(query)
         baseline = _baseline(view, query) if is_set(query, "with_baseline") and not chosen.so_far else {}
+        # A page without findings passes their baseline on, for the reader who goes back to them.
+        named = versions_of(query.get("version", ""))
+        passed_on = {day: named[day] for day in days_before(chosen.days) & named.keys()}
         # The badge says "so far", which is no caveat of a day that is whole.
         snapshots = [note for note in notes if note.kind == "so_far" and is_unfinished(view.whole(note.day))]
         doubts = _lines([note for note in notes if note.kind != "so_far"]) + of_lists
@@ -104,7 +107,7 @@ class Pins:
             "is_filling": any(not one.version for part in _parts(view) for one in part.manifests.values()),
             "in_link": SO_FAR
             if chosen.so_far
-            else _versions_text(dict(sorted((baseline | versions).items()))),
+            else _versions_text(dict(sorted((passed_on | baseline | versions).items()))),
             "snapshot": "~".join(map(self._keep, _parts(view))),
             "each": ("hour" if len(view.manifests) <= HOURLY_DAYS else "day") if is_range else None,
             "files": sum(manifest.files for manifest in view.manifests.values()),

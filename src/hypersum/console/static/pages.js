@@ -6,7 +6,7 @@
 //   reloadsItself    whether it gets over an outage without that
 
 import { bytesView } from "./bytes.js";
-import { comparedTitle, compareView } from "./compare.js";
+import { comparedNotes, comparedTitle, compareView } from "./compare.js";
 import { empty, failure, h } from "./dom.js";
 import { drillView } from "./drill.js";
 import { fillingView } from "./filling.js";
@@ -80,7 +80,7 @@ async function pinned(state, days, signal) {
     other = state.against ? await pinOther(state, days, signal) : null;
     if (other) Object.assign(state, { against: other.day, against_version: other.query.version });
   }
-  const element = h("div", {}, pin.notes, other?.notes, filterForm(state), view(state, pin, other, days));
+  const element = h("div", {}, other ? comparedNotes(pin, other) : pin.notes, filterForm(state), view(state, pin, other, days));
   const hasNewDay = (now) => state.view === "compare" && now.length !== days.length;
   const pins = { version: pin, ...(other && { against_version: other }) };
   const isBehind = (now) => Object.values(pins).some((each) => each.isBehind(now)) || hasNewDay(now);

@@ -1,6 +1,7 @@
 // A pin is one snapshot of each of some days, which all of a page's panels read. It has:
 //   query, panel(name)   how to ask for its figures
-//   badge, notes         what it is, and its caveats, both kept true by `check`
+//   name                 which version it is
+//   badge, notes         that name, and its caveats, both kept true by `check`
 //   check(days)          `{deleted, newer, moved}`: its days that are gone, those that have a newer version,
 //                        and the earlier days of its findings that have another version, or none
 //   succeed(old, days)   takes over the notice of a deletion from the pin that it replaces
@@ -81,6 +82,7 @@ export async function pinDay(day, version, state, days, signal, side, asked) {
   return {
     ...pin,
     query,
+    name,
     badge,
     notes,
     panel: (panel, more = {}) => get(panel, { ...query, ...filters, ...more }, signal).then((found) => {
