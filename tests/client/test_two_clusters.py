@@ -255,6 +255,14 @@ def test_a_proof_needs_no_new_file_or_block(sites, apart):
 
 
 @pytest.fixture
+def attributes(tmp_path):
+    try:
+        os.setxattr(tmp_path, "user.trial", b"")
+    except OSError:
+        pytest.skip("this file system has no attributes")
+
+
+@pytest.fixture
 def unposted(monkeypatch):
     """As for a watcher that may only read its folders, so that its claim is in the state folder alone."""
     monkeypatch.setattr(posts.Poster, "keep_up", lambda *_: None)
@@ -428,12 +436,57 @@ def test_a_read_only_watcher_of_many_folders_locks_only_those_that_need_it_most(
     assert locked() == {"east", "0", "20"}
 
 
+@pytest.mark.parametrize("comes_later", [False, True])
+def test_a_watcher_with_a_named_tap_posts_the_claim_of_a_reader_of_an_inner_folder(
+    sites, reading, monkeypatch, comes_later
+):
+    sites.watchers.pop("first.toml").close()
+    shutil.rmtree(sites.folder / POSTS)
+    comes_later or reading()
+    sites.start(sites, "first.toml", sites.folder.parent, "east")
+    sites.rotate(0)
+    if comes_later:
+        reading()
+        monkeypatch.setattr(posts, "TOUCH_S", 0)
+        sites.rotate(0)
+    sites.watchers.pop("first.toml").close()
+    reading(stops=True)
+    sites.start(sites, "first.toml", sites.folder.parent, "east", remove_sent=True)
+    assert len(sites.rotate(3)) == 3
+    reading()
+    assert sites.rotate(0) == ["3.pcap"] and len(dict(sites.second.sent)) == 3
+
+
+@pytest.mark.usefixtures("attributes")
+def test_a_mark_that_cannot_be_removed_is_ended_for_this_user_until_its_watcher_returns(
+    sites, apart, monkeypatch
+):
+    def refuse(*_):
+        raise PermissionError(errno.EACCES, "Permission denied")
+
+    def run_above():
+        apart(sites.folder.parent, tap="east")
+        shutil.rmtree(sites.folder.parent / POSTS)
+
+    def left():
+        assert not send(Sender(sites), [sites.folder], remove_sent=True).failures
+        return len(sites.names())
+
+    sites.watchers.pop("first.toml").close()
+    shutil.rmtree(sites.folder / POSTS)
+    run_above()
+    sites.rotate(3)
+    monkeypatch.setattr(os, "removexattr", refuse)
+    take_over(Sender(sites), [sites.folder])
+    assert left() == 0
+    run_above()
+    sites.rotate(3)
+    assert left() == 3
+
+
+@pytest.mark.usefixtures("attributes")
 def test_a_marked_folder_stays_empty(sites, apart):
     (dated := sites.folder / "2027-01-04").mkdir()
-    try:
-        os.setxattr(dated, "user.trial", b"")
-    except OSError:
-        pytest.skip("this file system has no attributes")
     sites.watchers.pop("first.toml").close()
     apart(tap="east")
     (dated / "a.pcap").write_bytes(capture_at(MONDAY, 0))

@@ -29,6 +29,7 @@ from heapq import nlargest
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 from xxhash import xxh3_64_digest, xxh3_64_intdigest
 
 from hypersum import paths
@@ -50,7 +51,7 @@ _ATTRIBUTE, _MARK, _LOCKED = "user.hypersum.", ".mark", "-locked.claim"
 _UNWRITABLE = errno.EROFS, errno.EACCES, errno.EPERM, *NO_ROOM
 
 
-class Post(msgspec.Struct, frozen=True):
+class Post(msgspec.Struct, frozen=True, omit_defaults=True):
     """A watcher's word that its cluster is to get a folder's files."""
 
     cluster: str
@@ -58,6 +59,7 @@ class Post(msgspec.Struct, frozen=True):
     watcher: str
     client_file: bytes
     until_archived: bool
+    marking: str = ""  # In a mark, a name for the run that made it, since a mark has no time to renew.
 
 
 def proof_of(file: File, *, is_archived: bool = False) -> bytes:
@@ -81,18 +83,30 @@ def _proof_number(cluster: str, proof: bytes) -> int:
 def posted_in(folder: Path) -> list[tuple[Path, Post]]:
     """Return a folder's claims, each with a name in its hidden one. Raises OSError if one can't be read.
 
-    A claim that is only locked is posted too, if that can be done.
+    A claim that is only locked is posted too, if that can be done. Without a hidden folder it becomes a mark.
     """
     found = dict(_written_in(folder))
     posters = {key_of(post.cluster) for path, post in found.items() if not path.name.endswith(_LOCKED)}
     for path, post in _locked_in(folder).items():
-        if post.cluster not in posters and found.get(path) != post:
+        if post.cluster not in posters and found.get(path) != post and not _mark_for(folder, post):
             found[path] = post
             with suppress(OSError):
                 _make_board(folder)
                 _ending_of(path).unlink(missing_ok=True)
                 _publish(path, msgspec.json.encode(post))
     return [*found.items(), *_marks_of(folder)]
+
+
+def _mark_for(folder: Path, post: Post) -> bool:
+    """Return whether a folder that has no hidden one has a mark for another watcher's lock."""
+    if paths.exists(folder / POSTS):
+        return False
+    is_marked = any(replace(one, marking="") == post for _, one in _marks_of(folder))
+    return is_marked or _mark(folder, _ATTRIBUTE + post.cluster, _new_mark(post))
+
+
+def _new_mark(post: Post) -> bytes:
+    return msgspec.json.encode(replace(post, marking=os.urandom(8).hex()))
 
 
 def _written_in(folder: Path) -> Iterator[tuple[Path, Post]]:
@@ -163,7 +177,10 @@ def is_renewed(claim: Path, post: Post) -> bool:
 
 
 def take_down(claim: Path) -> None:
-    """End a claim. Another user's is ended only for this one, and until its watcher renews it."""
+    """End a claim. Another user's is ended only for this one, and until its watcher renews it.
+
+    Raises OSError for a mark that this user can't remove.
+    """
     if is_mark(claim):
         return os.removexattr(claim.parents[1], _ATTRIBUTE + claim.stem)
     try:
@@ -209,20 +226,26 @@ class Poster:
         self._told: dict[Path, set[bytes]] = {}
         self._boards: dict[Path, Board] = {}  # Of the folders that it can't write to.
         self._marked: dict[Path, tuple[object, bool]] = {}  # With their stamps, and whether that worked.
-        self._has_failed = False
+        self._has_failed, self._mark, self._looked_s = False, _new_mark(post), 0.0
 
     def close(self) -> None:
         self._unlock(list(self._boards))
 
     def mark(self, stamps: Mapping[Path, object]) -> list[Path]:
         """Mark these inner folders, and again when they change. Return those that take no mark."""
-        before, data = self._marked, msgspec.json.encode(self._post)
+        before, now_s = self._marked, time.monotonic()
         self._marked = {
             folder: old
             if (old := before.get(folder)) and old[0] == stamp
-            else (stamp, _mark(folder, _ATTRIBUTE + self._post.cluster, data))
+            else (stamp, _mark(folder, _ATTRIBUTE + self._post.cluster, self._mark))
             for folder, stamp in stamps.items()
         }
+        if is_due := now_s >= self._looked_s + TOUCH_S:
+            self._looked_s = now_s
+        for folder, (_, is_marked) in self._marked.items():
+            if is_marked and (is_due or folder not in before):  # A reader may have just this folder.
+                with suppress(OSError):
+                    posted_in(folder)
         return [folder for folder, (_, is_able) in self._marked.items() if not is_able]
 
     def keep_up(

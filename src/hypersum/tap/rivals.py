@@ -13,7 +13,9 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from hypersum import paths
 from hypersum.protocol.config import ClientConfig
+from hypersum.store import durable
 from hypersum.tap import posts, state
+from hypersum.tap.disk.facts import digest_of
 from hypersum.tap.file import File, State
 
 if TYPE_CHECKING:  # Few commands need it, and it brings SQLite.
@@ -39,11 +41,33 @@ def posted_over(config: ClientConfig, folders: Iterable[Path]) -> Iterator[tuple
     own_keys = set(map(posts.key_of, (own, *digests)))
     for place in sorted({place for folder in folders for place in (folder, *folder.parents)}):
         for path, post in posts.posted_in(place):
+            if (
+                posts.is_mark(path)
+                and paths.exists(_ending_of(path, post))
+                and not posts.is_renewed(path, post)
+            ):
+                continue
             cluster = state.cluster_known_by(*post.digests) if post.watcher else post.cluster
             if digests.isdisjoint(post.digests) and own_keys.isdisjoint(
                 map(posts.key_of, (post.cluster, cluster))
             ):
                 yield posts.key_of(cluster), path, post
+
+
+def _ending_of(path: Path, mark: posts.Post) -> Path:
+    return state.state_folder() / f"ended-mark-{digest_of((path, mark.watcher, mark.marking))}"
+
+
+def end(path: Path, post: posts.Post) -> None:
+    """End a posted claim. A mark that stays is ended for this state folder, until its watcher returns."""
+    try:
+        posts.take_down(path)
+    except OSError:
+        if not posts.is_mark(path):
+            raise
+        state.state_folder().mkdir(parents=True, exist_ok=True)
+        with durable.writing(_ending_of(path, post)):
+            pass
 
 
 def is_running(path: Path, post: posts.Post) -> bool:

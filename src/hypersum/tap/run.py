@@ -67,7 +67,7 @@ def take_over(sender: Sender, folders: Sequence[Path]) -> None:
                 sender.on_note(f"{path} stays, since its watcher has run within the last minute")
         elif not (posts.is_mark(path) and any(cluster == other for other, *_ in running)):
             try:
-                posts.take_down(path)
+                rivals.end(path, post)
             except OSError as error:
                 raise HypersumError(f"{path.parents[1]}: a claim can't be ended: {error.strerror}") from None
     for cluster, watcher, claim, sharing in list(state.rivals(own)):

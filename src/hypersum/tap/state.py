@@ -8,6 +8,7 @@ watcher-W.lock         Locked at byte 0 while that runs, and at a tap's byte whi
 name                   A random name, by which clusters know this folder's ledgers
 watch-N.sqlite         An earlier release's notes, which claim every folder: see `old_notes.py`
 ended-watch-N          Empty. A watcher has taken those notes' place, or the operator has ended their claim
+ended-mark-M           Empty. The operator has ended the mark with the digest M, which this user can't remove
 
 A watcher is blind while a day may be held by something that the ledger lacks: a folder that it can't read, or
 a change that it can't store. A lock shows that even on a full disk. Its time is that of the last scan.
