@@ -100,6 +100,28 @@ def test_a_file_that_is_a_copy_still_tells_its_drops(add, tmp_path):
         assert (found["packets"], found["version"], dropped(store, DAY)) == (600, 2, {"east": (70, 0)})
 
 
+@pytest.mark.parametrize("is_told", [False, True])
+def test_a_copy_s_drops_are_those_of_the_tap_that_has_its_packets(add, tmp_path, is_told):
+    whole = Writer().packets(NOON, 600)
+    store = add(whole.stating(70, NOON, NOON + 600) if is_told else whole)
+    (path := tmp_path / "part.pcapng").write_bytes(
+        Writer().packets(NOON + 400).stating(70, NOON, NOON + 600).data
+    )
+    assert build.build([path], store, jobs=1, tap="slices", packets_only=True).copies
+    assert dropped(store, DAY) == {"east": (70, 0)}
+    assert read(store, f"verify {DAY} --deep").items() >= {"ok": True, "recounted": 1, "expired": 0}.items()
+
+
+def test_a_copy_of_two_taps_tells_the_drops_of_neither_again(add, tmp_path):
+    add(Writer().packets(NOON, 600).stating(70, NOON, NOON + 600))
+    store = add(Writer().packets(NOON + 900, 600).stating(5, NOON + 900, NOON + 1500), tap="west")
+    joined = Writer().packets(NOON + 400).stating(70, NOON, NOON + 600).data
+    joined += Writer().packets(NOON + 1300).stating(5, NOON + 900, NOON + 1500).data
+    (path := tmp_path / "joined.pcapng").write_bytes(joined)
+    assert build.build([path], store, jobs=1, tap="slices", packets_only=True).copies
+    assert dropped(store, DAY) == {"east": (70, 0), "west": (5, 0)}
+
+
 @pytest.mark.parametrize(
     ("counts", "day", "last_hour"),
     [

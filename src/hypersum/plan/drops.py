@@ -49,9 +49,11 @@ def days_told_by(segment: Segment) -> list[str]:
     return sorted({*segment.days, *dict(segment.parent.days if segment.parent else ())})
 
 
-def _readings(segment: Segment, ledger: Ledger) -> list[Statement]:
+def _readings(segment: Segment, ledger: Ledger, taps: Sequence[str] = ()) -> list[Statement]:
     """Return those that a day has of the segment's counters which give their start."""
-    counters = {(segment.tap, one.start, one.interface) for one in segment.census.stated}
+    counters = {
+        (tap, one.start, one.interface) for one in segment.census.stated for tap in {segment.tap, *taps}
+    }
     return [one for counter in sorted(counters) for one in ledger.counters.get(counter, ())]
 
 
@@ -67,10 +69,13 @@ def days_beside(segment: Segment, ledgers: Mapping[str, Ledger]) -> list[str]:
     return [day_before(first)] * is_older + [day_after(max(ledgers))]
 
 
-def new_statements(segment: Segment, ledgers: Mapping[str, Ledger]) -> Iterator[tuple[str, Segment]]:
+def new_statements(
+    segment: Segment, ledgers: Mapping[str, Ledger], copy_of: Sequence[str] = ()
+) -> Iterator[tuple[str, Segment]]:
     """Yield the segment of a receipt of statements for each of these days whose drops an upload changes.
 
     `ledgers` has its own days and `days_beside`. The day before its own is only read.
+    What the taps in `copy_of` have stated is no news.
     """
     stated, days = statements_of(segment), days_told_by(segment)
     # All files without packets have one identity.
@@ -84,7 +89,7 @@ def new_statements(segment: Segment, ledgers: Mapping[str, Ledger]) -> Iterator[
             for at in ledger.family(head)
         )
         own = [one for one in alike if (segment.end and one.begins_like(segment)) or one.start == file]
-        known = {*(it for one in own for it in statements_of(one)), *_readings(segment, ledger)}
+        known = {*(it for one in own for it in statements_of(one)), *_readings(segment, ledger, copy_of)}
         earlier = (one for one in thinned((*running, *stated)) if one.start and one.end_s < midnight)
         lasts = {(one.start, one.interface): one for one in earlier}.values()
         news = thinned({*lasts, *(stated if name in days else ())} - known)

@@ -29,7 +29,8 @@ class Offer(Struct, frozen=True):
     findings: Findings = Findings()
     all_days: tuple[str, ...] = ()  # Of its file, if only some of them are asked.
     identities: Mapping[int, bytes] = {}  # If asked: its identity after some numbers of packets.
-    is_copy: bool = False  # It has been refused as one, so only the drops that it states are taken.
+    # The taps whose packets it was refused as a copy of. Only the drops that it states are then taken.
+    copy_of: tuple[str, ...] = ()
 
     @property
     def chain_days(self) -> list[str]:
@@ -49,7 +50,7 @@ class Verdict(Struct, frozen=True):
     suspicion: Suspicion | None = None  # Read whether it is a copy or a merge.
     lacking: tuple[str, ...] = ()  # Its `stray_days` that were passed over. Its sender then gets no `ack`.
     wants_identity: int = 0  # Find its identity after so many packets.
-    has_told: bool = False  # The answer to an offer that `is_copy`.
+    has_told: bool = False  # The answer to an offer with `copy_of`.
 
 
 def stray_days(segment: Segment) -> list[str]:

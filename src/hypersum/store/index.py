@@ -251,9 +251,9 @@ class DayIndex:
         Its days fall due by `now_s`, if that is given, and not by the clocks of the nodes that took it.
         Offers that share one `judging` leave time for other tasks, even if hundreds are ready at once.
         """
-        if offer.is_copy:
+        if offer.copy_of:
             check()
-            await self._take_statements(offer.segment, now_s, dry_run=dry_run)
+            await self._take_statements(offer.segment, now_s, offer.copy_of, dry_run=dry_run)
             return Verdict(has_told=True)
         parts = {name: own async for name, own in paced(offer.segment.by_day(), stride=DAYS_A_TURN)}
         names, judging = list(parts), judging or Stints()
@@ -346,8 +346,10 @@ class DayIndex:
             replace(decision.verdict, lacking=(*sorted(away),)) if decision.verdict.ack else decision.verdict
         )
 
-    async def _take_statements(self, segment: Segment, now_s: float, *, dry_run: bool = False) -> None:
-        for name, new in () if dry_run else (await stated.news_of(self, segment)).items():
+    async def _take_statements(
+        self, segment: Segment, now_s: float, copy_of: Sequence[str] = (), *, dry_run: bool = False
+    ) -> None:
+        for name, new in () if dry_run else (await stated.news_of(self, segment, copy_of)).items():
             self.append_statements(name, new, now_s)
 
     def append_statements(self, name: str, segment: Segment, now_s: float = 0) -> None:

@@ -1,7 +1,10 @@
 """Gives days the drops that an upload states, in receipts of statements: see `plan/drops.py`."""
 
+from collections.abc import Sequence
 from contextlib import suppress
 from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
 
 from hypersum.errors import HypersumError
 from hypersum.plan import drops
@@ -11,13 +14,16 @@ if TYPE_CHECKING:
     from hypersum.store.index import DayIndex
 
 
-async def news_of(index: "DayIndex", segment: Segment) -> dict[str, Segment]:
+async def news_of(index: "DayIndex", segment: Segment, copy_of: Sequence[str] = ()) -> dict[str, Segment]:
     """Return those receipts' segments by day, with nothing having waited since they were judged.
 
     A day beside its own only makes a bound tighter, so one whose receipts can't be read is passed over.
+    A copy's drops go to a tap that has its packets, which are those in `copy_of`.
     """
     if not any(one.packets for one in segment.census.stated):
         return {}
+    if copy_of and segment.tap not in copy_of:
+        segment = replace(segment, tap=copy_of[0])
 
     def is_open(name: str) -> bool:
         day = index.day(name)
@@ -36,4 +42,4 @@ async def news_of(index: "DayIndex", segment: Segment) -> dict[str, Segment]:
             await index.ledger(missing[0])
             unread.remove(missing[0])
     ledgers = {name: ledger for name in wanted if (ledger := index.loaded(name))}
-    return dict(drops.new_statements(segment, ledgers))
+    return dict(drops.new_statements(segment, ledgers, copy_of))

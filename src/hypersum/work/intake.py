@@ -69,7 +69,7 @@ async def admit(
                 findings = await inquiry.answer(segment, verdict.suspicion)
             except Copy:
                 if any(one.packets for one in segment.census.stated):  # A merge of it may have none.
-                    await offer(Offer(segment, is_copy=True))
+                    await offer(Offer(segment, copy_of=inquiry.source_taps))
                 raise
         jobs = [
             Recount(replace(segment, holes=holes), index, skip, kinds)

@@ -51,6 +51,7 @@ class Inquiry:
 
     def __init__(self, pieces: Pieces, *, insists: bool = False) -> None:
         self._pieces, self._insists, self._known = pieces, insists, Findings()
+        self.source_taps: tuple[str, ...] = ()  # Those that have its packets, once it is proved a copy.
         self._begin()
 
     def _begin(self) -> None:
@@ -119,6 +120,7 @@ class Inquiry:
             own = Portion(reader.own, test.ranges)
             sharing = await reader.holders_of_all([own], test.hours, [*reversed(portions.values())])
             if source := next((one for one in sharing if one.upload in crossing), None):
+                self.source_taps = tuple(sorted({one.tap for one in sharing}))
                 raise _copy_refusal(reader.own, source, page.progress.lost_days, is_excused=page.is_excused)
         self._copy = None
 

@@ -72,7 +72,8 @@ def verify(view: View, day: str, *, deep: bool = False) -> Report:
         if entry and not report.problems:  # An archive must also give the day back.
             whole.read_the_rest(entry, each)
         if deep:
-            _recount_all(source.all_taps, listed, receipts, report)
+            captures = [one for one in receipts if one.segment.end]  # The others only state drops.
+            _recount_all(source.all_taps, listed, captures, report)
     except _FAULTS as error:
         if (
             isinstance(error, NotFound)
