@@ -9,6 +9,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from hypersum.archive import copying
 from hypersum.archive.choosing import choose, withdraw
 from hypersum.archive.reading import Archive, Undecided
 from hypersum.control.calls import archive_records
@@ -280,6 +281,42 @@ def test_a_run_that_a_deletion_overtakes_sets_its_own_entry_aside(site, home):
         path.unlink()
     with pytest.raises(Undecided):
         cells_of(home, DAY)
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+@pytest.mark.parametrize("moment", ["after its last blob", "just before its entry"])
+def test_nor_does_the_home_serve_that_day_if_the_run_is_killed_after_writing_its_entry(
+    site, home, moment, is_archived
+):
+    class Killed(BaseException):
+        pass
+
+    def put_and_die(*arguments, put_entry=Archive.put_entry):
+        moment == "just before its entry" and delete(site, "--wrong")
+        put_entry(*arguments)
+        raise Killed
+
+    def copy_and_delete(*arguments, refs_of=copying.refs_of):
+        for ref in refs_of(*arguments):
+            Archive(home).put_blob(ref.blob, site.client.whole_blob(ref, lambda data: data), mends=False)
+        moment == "after its last blob" and delete(site, "--wrong")
+        return []
+
+    site.send(first := DAY if is_archived else "2020-01-01", 1)
+    site.archive(first, home, expire_here=True)
+    site.send(DAY, 2)
+    with (
+        patch.object(Archive, "put_entry", put_and_die),
+        patch.object(copying, "refs_of", copy_and_delete),
+        pytest.raises(Killed),
+    ):
+        site.archive(DAY, home)
+    assert len(Archive(home).entries_of(DAY)) == 1 + is_archived
+    with pytest.raises(Undecided, match="withdrawn as wrong"):
+        cells_of(home, DAY)
+    cells = site.send(DAY, 3)
+    site.archive(DAY, home)
+    assert cells_of(home, DAY) == cells
 
 
 def test_a_list_in_cold_storage_fails_only_a_run_that_must_read_it(site, home):

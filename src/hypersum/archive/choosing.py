@@ -10,8 +10,9 @@ from hypersum.protocol import api
 
 
 def _manifest_of(archive: Archive, entry: Entry) -> bytes:
-    with suppress(Corrupt, NotFound):  # It goes on standing, and its readers are refused.
-        return archive.version(entry).snapshot.manifest.digest
+    for read in archive.version, archive.announced_version:
+        with suppress(Corrupt, NotFound):  # It goes on standing, and its readers are refused.
+            return read(entry).snapshot.manifest.digest
     return b""
 
 

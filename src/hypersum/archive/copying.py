@@ -118,11 +118,8 @@ def copy_days(
                 outcome.stays = expiry.obstacle(day.version.snapshot, for_room=bool(for_room))
             goes = day.may_expire and not outcome.stays
             entry = _copy(cluster, archive, day, own, outcome, pool, check=checks or goes)
-            if outcome.copied_bytes:  # A deletion that has come meanwhile couldn't see this entry.
-                [latest] = cluster.call(api.ListVersions(only=day.day), busy_s=120)
-                if late := set_aside_wrong(archive, latest, sorted({*own, entry})):
-                    outcome.set_aside += late
-                    return
+            if outcome.copied_bytes and _is_overtaken(cluster, archive, day, sorted({*own, entry}), outcome):
+                return
             if archive.is_set_aside(entry):
                 outcome.outdated = (
                     f"the cluster has a version of {day.day} that {archive.address} has set aside: "
@@ -179,6 +176,16 @@ def copy_days(
         or one.thinned
         or one.removed
     )
+
+
+def _is_overtaken(
+    cluster: Cluster, archive: Archive, day: api.HeldDay, entries: list[Entry], outcome: Outcome
+) -> bool:
+    """Return whether the day has been deleted as wrong during this run, and tell the archive if so."""
+    [latest] = cluster.call(api.ListVersions(only=day.day), busy_s=120)
+    late = set_aside_wrong(archive, latest, entries)
+    outcome.set_aside += late
+    return bool(late) or {one.said_ms for one in latest.wrong} != {one.said_ms for one in day.wrong}
 
 
 def _why_refused(archive: Archive, day: str, entries: list[Entry]) -> str:
@@ -280,7 +287,11 @@ def _copy(
 
     def put_entry(version: api.Version, life: str) -> Entry:
         outcome.copied_bytes += len(msgspec.json.encode(version))
-        return confirmed(archive, archive.put_entry(version, life, entries, day.at_ms), pool)
+        # A deletion either comes before this question or sees the announcement, whenever the run is killed.
+        with archive.announcing(version, life) as coming:
+            _is_overtaken(cluster, archive, day, [*entries, coming], outcome)
+            entry = archive.put_entry(version, life, entries, day.at_ms)
+        return confirmed(archive, entry, pool)
 
     def require(entry: Entry) -> None:
         """Raise unless the archive has an entry's blobs. One that lacks any is read back, and mended."""

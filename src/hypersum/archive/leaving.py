@@ -53,7 +53,12 @@ def days_to_withdraw(cluster: Cluster, text: str) -> list[str]:
 def withdraw_wrong(cluster: Cluster, home: api.Home, days: Collection[str]) -> None:
     """Tell the home that these days have been deleted as wrong, as its next run would."""
     archive, names = _opened(home), set(days)
-    entries = archive.all_entries()
-    for day in held_days(cluster):
-        if day.day in names and set_aside_wrong(archive, day, entries.get(day.day, ())):
+    held = {day.day: day for day in held_days(cluster) if day.day in names}
+    # First, since a run drops its announcement once it has written the entry.
+    for coming in (one for one in archive.announced() if one.day in held):
+        if set_aside_wrong(archive, held[coming.day], [*archive.all_entries().get(coming.day, ()), coming]):
+            archive.sync(coming.day)
+    entries = archive.all_entries(fresh=True)
+    for day in held.values():
+        if set_aside_wrong(archive, day, entries.get(day.day, ())):
             archive.sync(day.day)

@@ -9,7 +9,7 @@ import re
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import permutations
 from pathlib import Path
@@ -43,6 +43,7 @@ T = TypeVar("T")
 K = TypeVar("K")
 
 ENTRIES, BLOBS, MENDED, IDS, VERDICTS = "versions", "days", "mended", "id", "verdicts"
+COMING = "coming"
 LISTING_S = 2.0  # For so long, one list of the entries serves all who ask.
 _WITHOUT_BYTES = (
     "it was archived without them. The next `archive --to` brings any that the cluster has. If it has none"
@@ -222,6 +223,21 @@ class Archive(Source):
         self.version(new)
         return new
 
+    @contextmanager
+    def announcing(self, version: Version, life: str) -> Iterator[Entry]:
+        """Yield an entry that is about to be written, which a deletion can already find and set aside."""
+        coming = Entry.of(version)._replace(life=life)
+        self.objects.create(key := f"{COMING}/{coming.name}", msgspec.json.encode(version))
+        yield coming
+        with suppress(HypersumError):  # Not all keys can delete, and one that stays does no harm.
+            self.objects.delete(key)
+
+    def announced(self) -> list[Entry]:
+        return sorted(filter(None, map(Entry.parse, self.objects.names(COMING))))
+
+    def announced_version(self, entry: Entry) -> Version:
+        return self._version_in(COMING, entry)
+
     def put_verdict(self, entry: Entry, word: Word, said_ms: int = 0) -> None:
         """Record the operator's word on an entry's matrix, in place of any earlier one.
 
@@ -310,8 +326,11 @@ class Archive(Source):
         return {day: own for day in self.all_entries() if (own := self.entries_of(day))}
 
     def version(self, entry: Entry) -> Version:
-        if records.digest(data := self._read(f"{ENTRIES}/{entry.name}")).hex() != entry.digest:
-            raise Corrupt(f"{self.address}: {ENTRIES}/{entry.name} fails its checksum")
+        return self._version_in(ENTRIES, entry)
+
+    def _version_in(self, folder: str, entry: Entry) -> Version:
+        if records.digest(data := self._read(f"{folder}/{entry.name}")).hex() != entry.digest:
+            raise Corrupt(f"{self.address}: {folder}/{entry.name} fails its checksum")
         return msgspec.json.decode(data, type=Version)
 
     def origin(self, entry: Entry) -> Entry | None:
