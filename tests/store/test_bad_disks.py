@@ -186,6 +186,20 @@ def test_a_quarantined_blob_is_not_deleted_for_lack_of_a_descriptor_to_read_it(b
     assert blobs.is_sound(NAME)
 
 
+def test_the_journals_latest_rotten_blob_keeps_its_name_and_no_room(blobs):
+    for commit in 9, 10:
+        blobs.put(name := f"journal/{new_owner(commit)}.batch-1", b"changes")
+        blobs.path(name).write_bytes(blobs.path(name).read_bytes().replace(b"changes", b"rotted!"))
+        with pytest.raises(Corrupt):
+            blobs.verify(name)
+        for _ in range(2):
+            blobs.empty_quarantine(math.inf)
+            assert (blobs.quarantined_in("journal"), blobs.used_bytes) == ([name], 0)
+    blobs.put(name, b"changes")
+    blobs.empty_quarantine(0)
+    assert not blobs.quarantined_in("journal")
+
+
 def test_a_process_without_descriptors_blames_no_blob(blobs, monkeypatch):
     blobs.put(NAME, b"cells")
     monkeypatch.setattr(Path, "open", failing(errno.EMFILE))

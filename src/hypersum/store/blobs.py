@@ -15,7 +15,18 @@ from hypersum.matrix.tile import slice_tile
 from hypersum.paths import exists, is_dir, is_file, listed, stat_of
 from hypersum.plan.stored import CAPTURES, Ref
 from hypersum.store import durable
-from hypersum.store.blob_names import FOLDER, NAME, PARTIAL, SCRATCH, folder_of, purpose_of, section_of
+from hypersum.store.blob_names import (
+    FOLDER,
+    JOURNAL,
+    NAME,
+    PARTIAL,
+    SCRATCH,
+    epoch_of,
+    folder_of,
+    owner_of,
+    purpose_of,
+    section_of,
+)
 from hypersum.store.calls import Calls
 from hypersum.store.direct import aligned
 from hypersum.store.drafts import DRAFT_SUFFIX, Draft
@@ -294,17 +305,23 @@ class Blobs:
         return sorted(name for name in names if NAME.fullmatch(name) and name.startswith(f"{folder}/"))
 
     def empty_quarantine(self, before_s: float) -> None:
-        """Release those from before a time, and those that a new copy has replaced and that count twice."""
+        """Release those from before a time, and those that a new copy has replaced and that count twice.
+
+        The journal's latest keeps its name, since nothing else may show a restore that it was written.
+        """
+        latest = max(self.quarantined_in(JOURNAL), key=lambda name: epoch_of(owner_of(name)), default=None)
         for path, status in self._quarantined().items():
-            if self._is_back(name := path.name.replace("_", "/", 1)) or status.st_ctime < before_s:
-                self.release(name)
+            is_back = self._is_back(name := path.name.replace("_", "/", 1))
+            keeps_name = name == latest and not is_back
+            if is_back or (status.st_ctime < before_s and (status.st_size or not keeps_name)):
+                self.release(name, keeps_name=keeps_name)
 
     def _is_back(self, name: str) -> bool:
         with self.calls, suppress(OSError):  # One that can't be looked at is no copy.
             return is_file(self.root / "blobs" / name) and name not in self.condemned
         return False
 
-    def release(self, name: str) -> None:
+    def release(self, name: str, *, keeps_name: bool = False) -> None:
         """Delete a blob's quarantined copy, if it has one.
 
         One that is sound after all goes back, since only its read was damaged and it may be the last.
@@ -323,7 +340,7 @@ class Blobs:
                 path.replace(self.path(name))
             else:
                 size = path.stat().st_size
-                path.unlink()
+                os.truncate(path, 0) if keeps_name else path.unlink()
                 self._account(-size)
 
     def folders(self) -> list[str]:
