@@ -8,16 +8,14 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | Too few packets | A salvage lacks a sound file's packets that release 0.8.0 or 0.9.0 counted with a lost one. It says so | [H701](bugs/H701.md) |
 | A miscount of a few cells, with a right total | A restore applies only part of an overlap that 0.9.0 recorded, and its two writers had those packets in different orders. This was reasoned, and not seen | [counting-records](counting-records.md#stored-holes) |
 | A loss | Under a file server that leaves no sign, `--remove-sent` removes a silent writer's file when a second writer begins. That needs a tap whose closed files have never been seen to grow, a second writer that begins within a second, a day's silence, or a nearly full spool | [J303](bugs/J303.md) |
-| A loss | With two clusters on one spool, the second watcher has a read-only mount and its own state folder, and has never run beside the first on one machine. `--remove-sent` then doesn't wait for it. It says so at its start | [W1112](bugs/W1112.md) |
+| A loss | With two clusters on one spool, the second watcher has its own state folder, can write to none of the folders that the first sees, and has never run beside that on one machine. `--remove-sent` then doesn't wait for it. It says so at its start | [W1112](bugs/W1112.md), [B1202](bugs/B1202.md) |
 | A loss | One of two histories has retracted a file and let every copy of it go, and the other has taken an equal one. After a restore the day waits, and names the file to send | [E1102](bugs/E1102.md) |
 | A lost copy | A node's first start under this release is on older data under its mount point, or a new node's disk was never mounted. A copy of a whole device, or one onto a disk that was formatted in the same second, starts within 2.5 s of the disk's last echo | [N1203](bugs/N1203.md) |
-| A lost copy | One of three machines goes between an upload's last copy and its receipt's, which then shares machines until an audit | [N1202](bugs/N1202.md) |
-| A loss | The catalog is lost, two copies of the journal's last batch rotted over a day before, and the third is off. The restore then lacks that change | [D1201](bugs/D1201.md) |
 | A double count | A followed file is a merge, and none of its appends has all of the counted file. An append is a copy of under a tenth of another tap's file, or of its appends that have yet to be compacted | [N1205](bugs/N1205.md) |
-| A wrong answer | In the console, a pinned link's findings can change, and a chart can show quiet hours that weren't. Progress can count too many windows. These were seen in 0.10.0 | No file yet |
 | A wrong note | `taps` gives each day all the tunnelled packets and fragments of a piece that passes midnight | [R1007](bugs/R1007.md) |
+| A wrong note | A copy of several taps' files gives one of them the drops that only it states | [B1203](bugs/B1203.md) |
 | A wrong answer | A file was retracted and that was undone, while another history served that never heard of either. After a restore the file counts if its tap repeated any file of that day there, or if that history's later captures have expired | [N1201](bugs/N1201.md) |
-| A wrong answer | An archive other than the home serves a wrong day until its next run, and so does the home if a run is killed just after writing that day's entry. An archive of release 0.9.0 or earlier lists a tap that was retired after its last day | [delete-says-why](delete-says-why.md), [Y1106](bugs/Y1106.md) |
+| A wrong answer | An archive other than the home serves a wrong day until its next run, and so does the home if `delete --wrong` can't reach it. An archive of release 0.9.0 or earlier lists a tap that was retired after its last day | [delete-says-why](delete-says-why.md) |
 | A missing caveat | One of a tap's watchers has never reached the cluster, or has lost its state folder. An open file is lost within 3 s of its watcher's death | [positive-proof](positive-proof.md) |
 | A missing caveat | A day that has expired or came from an archive learns of no stopped tap from a day before it that comes later. A cluster knows no senders of a day that 0.9.0 published, or that 0.10.0 took back or let expire | [stopped-taps](stopped-taps.md) |
 | A misleading finding | A weekly burst of 240 to 600 packets is a flood of a minute if only a thinned day had it. So is a burst that has moved to another hour | [D1102](bugs/D1102.md) |
@@ -85,6 +83,7 @@ These have no file of their own.
 - On a thinned day, a prefix with one quiet host has no minutes, and a late file can't make a quiet host busy. Readers are told.
 - A machine whose disks are all unmounted at its first start admits one folder on the system's disk.
 - `test_lost_leaves.py` hung once, and `test_a_day_of_0_6_0_gains_them…` failed once, each on a busy machine. Neither could be repeated. [Another test's stray signal](flaky-tests.md) may have done both.
+- A console link to a `build` folder that was removed and built again shows the new day under the old version's number.
 - `tap units` can't check that an earlier release's client file is for that tap.
 - A list by service names a row with two high ports by the lower, which can be the client's. `--service` itself finds it.
 - `export --table` of a day of releases 0.7.0 to 0.9.0 has either its services or its hours.
