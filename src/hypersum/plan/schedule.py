@@ -76,11 +76,9 @@ def _owned(result: Result, task: Task, worker: str) -> Result:
 
 
 class Schedule:
-    def __init__(
-        self, team: Sequence[Worker], guests: Sequence[Worker] = (), *, patient: bool = False
-    ) -> None:
-        """Guests only take tasks that are near them. A round that nobody awaits can be `patient`."""
-        self._patience = BACKGROUND_PATIENCE if patient else 1
+    def __init__(self, team: Sequence[Worker], guests: Sequence[Worker] = ()) -> None:
+        """Guests only take tasks that are near them."""
+        self._patience = 1
         self.results: dict[int, Result] = {}
         self._floors = defaultdict[int | None, RisingFloors](RisingFloors)  # By period.
         self.tasks: dict[int, Task] = {}
@@ -143,8 +141,9 @@ class Schedule:
             share = sum(task.stretch.weight for task in kept) // self._cores[worker]
             self._shares |= {task.id: share for task in kept}
 
-    def start(self, now_s: float, down: Collection[str]) -> list[Attempt]:
-        """Return the attempts to start now."""
+    def start(self, now_s: float, down: Collection[str], *, patient: bool = False) -> list[Attempt]:
+        """Return the attempts to start now. A round can be `patient` while nobody awaits it."""
+        self._patience = BACKGROUND_PATIENCE if patient else 1
         self._down, self._started_s = down, min(self._started_s, now_s)
         usable = [w for w in self._free if w not in down and self._rests_until_s.get(w, 0) <= now_s]
         if all(worker in down for worker in self._team):

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import suppress
 from functools import cache
 from itertools import starmap
+from math import inf
 from typing import Any
 
 from msgspec.structs import replace
@@ -41,19 +42,27 @@ FindStandIns = Callable[[tuple[Ref, ...]], Awaitable[list[Ref | None]]]
 
 
 def with_stand_ins(
-    band: Band, new_dispatch: Callable[[], Dispatch], find: FindStandIns, down: Nodes, absent: Nodes
+    band: Band,
+    new_dispatch: Callable[[], Dispatch],
+    find: FindStandIns,
+    down: Nodes,
+    absent: Nodes,
+    has_close: Callable[[], bool] = bool,
 ) -> Dispatch:
     """Return a `Dispatch` whose attempt, if it can't read a leaf, goes on with one that is made again."""
     # Orders that share a call end together, so those that may wait for a silent node have calls of their own.
     dispatch, dispatch_doubted = new_dispatch(), new_dispatch()
     known, clock = dict[Ref, Ref](), asyncio.get_running_loop().time
-    is_patient = band.is_background or band.is_long
-    patience_s = BACKLOG_PATIENCE_S if band.is_background and band.is_long else PATIENCE_S * is_patient
     all_leaves = cache(lambda: dict.fromkeys(leaf.ref for leaf in band.leaves))
+
+    def patience_s() -> float:
+        if band.is_background and not has_close():
+            return BACKLOG_PATIENCE_S if band.is_long else PATIENCE_S
+        return PATIENCE_S * band.is_long
 
     async def find_unless_back(leaves: tuple[Ref, ...], holder: str, silent: bool) -> list[Ref | None] | None:
         """Return None once the holder is worth asking again. To count its leaves again may take minutes."""
-        if holder not in down() and not (silent and is_patient):
+        if holder not in down() and not (silent and patience_s()):
             return await find(leaves)
         finding = asyncio.ensure_future(find(leaves))
         until_s = clock() + FINDING_S * (holder not in down())
@@ -73,7 +82,7 @@ def with_stand_ins(
 
     async def unless_replaced(worker: str, order: Order) -> Result | None:
         """Return None if an absent leaf is made again first. The worker may well have its slice already."""
-        gone = () if is_patient else {*down(), *set(absent()).difference(band.idle)}  # Slow nodes are idle.
+        gone = () if patience_s() else {*down(), *set(absent()) - band.idle}  # Slow nodes are idle.
         doubted = {one.ref for one in order.inputs if gone and one.ref.holders and one.ref.holders[0] in gone}
         if not (doubted and (doubted := doubted & all_leaves().keys())):
             return await dispatch(worker, order)
@@ -90,7 +99,7 @@ def with_stand_ins(
         return None
 
     async def attempt(worker: str, order: Order) -> Result:
-        tried, until_s = set[Ref](), clock() + patience_s
+        tried, since_s = set[Ref](), clock()
         while True:
             used = {one.ref: known.get(one.ref, one.ref) for one in order.inputs} if known else {}
             inputs = tuple(replace(one, ref=used[one.ref]) for one in order.inputs) if used else order.inputs
@@ -102,15 +111,15 @@ def with_stand_ins(
             leaves = {used.get(one.ref, one.ref): one.ref for one in order.inputs if one.ref in every}
             if lost not in leaves or leaves[lost] in tried:
                 return replace(result, lost=leaves.get(lost, lost))
-            if result.silent and lost.holders[0] not in down() and clock() < until_s:
+            if result.silent and lost.holders[0] not in down() and clock() < since_s + patience_s():
                 await asyncio.sleep(5 * TICK_S)
                 continue
-            gone = {*lost.holders, *(down() if is_patient else absent())}
+            gone = {*lost.holders, *(down() if patience_s() else absent())}
             leaves |= {now: ref for ref in every if (now := known.get(ref, ref)).holders == lost.holders}
             wanted = tuple(ref for ref in leaves if ref.holders[0] in gone)
             was_down = lost.holders[0] in down()
             if (made := await find_unless_back(wanted, lost.holders[0], result.silent)) is None:
-                until_s = clock() + patience_s * was_down
+                since_s = clock() if was_down else -inf
                 continue
             found = dict(zip(wanted, made, strict=True))
             known.update({leaves[ref]: again for ref, again in found.items() if again})
@@ -130,6 +139,7 @@ async def lead(
     is_still: Callable[[], bool] = bool,
     *,
     can_hold: bool = False,
+    has_close: Callable[[], bool] = bool,
 ) -> BandResult:
     """Read the band's pages, have its team add the new cells, and store the next pages.
 
@@ -154,7 +164,8 @@ async def lead(
     except InputLost as error:
         return BandResult(lost=error.ref)
     band = replace(band, known=known, floors=floors).with_tiles(tiles, worker_of)
-    return await store(site, band, await drive(band, dispatch, down, is_still, can_hold=can_hold))
+    result = await drive(band, dispatch, down, is_still, can_hold=can_hold, has_close=has_close)
+    return await store(site, band, result)
 
 
 async def store(site: Site, band: Band, result: BandResult) -> BandResult:
@@ -176,13 +187,15 @@ async def drive(
     is_still: Callable[[], bool] = bool,
     *,
     can_hold: bool = False,
+    has_close: Callable[[], bool] = bool,
 ) -> BandResult:
     """Run the band's tree on its team. `dispatch` has a worker perform an order.
 
     While the round `is_still`, its tasks wait on their workers, and none of them is slow for that.
+    A background round is patient only until the cluster `has_close`, which may be waiting for it.
     """
     clock, ahead = Stopwatch(is_still), Ahead(band, dispatch)
-    schedule, started_s = Schedule(band.team, band.guests, patient=band.is_background), clock()
+    schedule, started_s = Schedule(band.team, band.guests), clock()
     running: dict[asyncio.Future[Result], Attempt] = {}
     done_levels, attempts = [], 0
     times: list[tuple[str, float]] = []
@@ -199,7 +212,7 @@ async def drive(
             schedule.add(tasks, () if band.is_background or band.is_long else down())
             half_s = 0.0
             while not schedule.finished:
-                started = schedule.start(clock(), down())
+                started = schedule.start(clock(), down(), patient=band.is_background and not has_close())
                 if can_hold and not attempts and len(started) == len(tasks):
                     ahead.begin(started, down())
                 for attempt in started:
