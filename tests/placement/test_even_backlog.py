@@ -1,6 +1,7 @@
 """A backlog fills the disks evenly, though some machines are faster than others."""
 
 import asyncio
+import random
 from collections import Counter
 from statistics import mean
 from unittest.mock import patch
@@ -63,3 +64,30 @@ def test_leases_look_at_no_more_disks_a_second_in_a_larger_cluster(tmp_path):
 
     with patch.object(stripe_placement, "DISKS_A_STEP", 3):
         run(scenario, tmp_path)
+
+
+def test_a_stripe_gets_the_idlest_of_the_compared_groups_though_few_of_them_are_worked_out(tmp_path):
+    async def scenario(site):
+        with patch.object(Slots, "__init__", autospec=True, side_effect=Slots.__init__) as made:
+            await site.found("abc" * 9)
+        slots, rng, worked_out = made.call_args.args[0], random.Random(0), 0
+        layout, step, busy = slots._state.layout, slots._prepare(), {}
+
+        def least_work(members):
+            best = sorted(members, key=lambda slot: busy[members[slot].id])
+            return sum(busy[members[slot].id] for slot in layout.choose(best, 6, striped=True))
+
+        for _ in range(stripes := 50):
+            busy.update({node: rng.uniform(1, 2) for node in layout.members})
+            slots._standings.clear()
+            least = min(map(least_work, list(slots._turns)[: stripe_placement.CHOICES]))
+            with (
+                patch.object(slots, "_standing", lambda member: (busy[member.id], 1)),
+                patch.object(slots, "_best_of", wraps=slots._best_of) as tries,
+            ):
+                choice = slots._choose(4, step, ())
+            assert sum(busy[choice.members[slot].id] for slot in choice.chosen) == least
+            worked_out += tries.call_count
+        assert worked_out < 0.6 * stripes * stripe_placement.CHOICES
+
+    run(scenario, tmp_path)

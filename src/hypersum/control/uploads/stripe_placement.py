@@ -165,18 +165,15 @@ class Slots:
         report, usual_s = self._state.reports.get(node), self._state.slowness.usual_s.get("cpu")
         return report.probes_s.get("cpu", usual_s) / usual_s if report and usual_s else 1
 
-    def _ranks(self, slots: dict[str, Member], step: int, avoid: Collection[str]) -> dict[str, _Rank]:
-        ranks, standings, planned = {}, self._standings, self._loads.planned(step)
+    def _works(self, slots: dict[str, Member], step: int) -> dict[str, float]:
+        """Return what the node of each usable slot will have to do."""
+        works, standings, planned = {}, self._standings, self._loads.planned(step)
         for slot, member in slots.items():
             if (node := member.id) not in standings:
                 standings[node] = self._standing(member)
             if standing := standings[node]:
-                ranks[slot] = (
-                    node in avoid,
-                    (planned.get(node, 0) + standing[0]) * standing[1],
-                    random.random(),
-                )
-        return ranks
+                works[slot] = (planned.get(node, 0) + standing[0]) * standing[1]
+        return works
 
     def _is_usable(self, member: Member) -> bool:
         state = self._state
@@ -192,6 +189,26 @@ class Slots:
             else None
         )
 
+    def _choices(
+        self, ranks: dict[str, _Rank], shapes: list[tuple[int, bool]], weights: dict[str, float]
+    ) -> Iterator[_Choice]:
+        """Yield what the group whose turn it is offers in each shape, until one needs no avoided node."""
+        nodes, usable = self._turns[-1], sorted(ranks, key=ranks.__getitem__)
+        reached = [slot for slot in usable if not ranks[slot][0]]
+        for shards, striped in shapes:
+            chosen = self._best_of(reached, shards, striped=striped)
+            if not chosen and reached != usable:
+                chosen = self._best_of(usable, shards, striped=striped)
+            if not chosen and striped and self._absent_zones:
+                chosen = self._state.layout.choose(usable, shards, striped=True, crowded=True)
+            if chosen:
+                avoided, work, _ = map(sum, zip(*map(ranks.__getitem__, chosen), strict=True))
+                if weights:  # A piece takes no more room than parity, but more time.
+                    chosen.sort(key=lambda s: (ranks[s][0], ranks[s][1] / weights.get(nodes[s].id, 1)))
+                yield _Choice(avoided, not striped, work / shards, random.random(), chosen, usable, nodes)
+                if not avoided:
+                    return
+
     def _choose(self, pieces: int, step: int, avoid: Collection[str], load: Load | None = None) -> _Choice:
         state, layout, choices = self._state, self._state.layout, list[_Choice]()
         # Even before the others have joined, the control nodes say how large the cluster is at least.
@@ -201,27 +218,15 @@ class Slots:
         wanted = CHOICES if self._has_time else 1 if self._gap_s else 2
         for turn in range(len(self._turns)):
             self._turns.rotate(-1)
-            ranks = self._ranks(self._turns[-1], step, avoid)
+            works = self._works(nodes := self._turns[-1], step)
             if load:
-                ranks = {s: (rank[0], load(self._turns[-1][s]), rank[2]) for s, rank in ranks.items()}
-            usable = sorted(ranks, key=ranks.__getitem__)
-            for shards, striped in shapes:
-                reached = [slot for slot in usable if not ranks[slot][0]] if avoid else []
-                chosen = self._best_of(reached, shards, striped=striped) if reached else None
-                chosen = chosen or self._best_of(usable, shards, striped=striped)
-                if not chosen and striped and self._absent_zones:
-                    chosen = layout.choose(usable, shards, striped=True, crowded=True)
-                if chosen:
-                    avoided, work, _ = map(sum, zip(*map(ranks.__getitem__, chosen), strict=True))
-                    rank = avoided, not striped, work / shards, random.random()
-                    if self._weights and not load:  # A piece takes no more room than parity, but more time.
-                        nodes = self._turns[-1]
-                        chosen.sort(
-                            key=lambda s: (ranks[s][0], ranks[s][1] / self._weights.get(nodes[s].id, 1))
-                        )
-                    choices.append(_Choice(*rank, chosen, usable, self._turns[-1]))
-                    if not avoided:
-                        break
+                works = {slot: load(nodes[slot]) for slot in works}
+            shards, striped = shapes[0]
+            # Most groups would lose even if zones and machines let them have their idlest nodes.
+            at_best = 0, not striped, sum(sorted(works.values())[:shards]) / shards
+            if not choices or at_best <= min(choices)[:3]:
+                ranks = {s: (nodes[s].id in avoid, work, random.random()) for s, work in works.items()}
+                choices += self._choices(ranks, shapes, weights={} if load else self._weights)
             if turn + 1 >= wanted and choices:
                 best = min(choices)
                 if not best.avoided or turn > 4 * CHOICES:
