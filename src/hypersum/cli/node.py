@@ -10,8 +10,9 @@ import typer
 from hypersum.cli.common import AlsoNamed, count_text, note
 from hypersum.errors import Denied, HypersumError
 
-# Between collections. With Python's 700, passes over a day of appends take an eighth of a coordinator's time.
-COORDINATORS_YOUNG_OBJECTS = 20_000
+# The garbage collector's thresholds. With Python's, passes over a day of appends take an eighth of a
+# coordinator's time. The first two bound the pauses of the young passes, and the last keeps whole ones rare.
+COORDINATORS_COLLECTIONS = 5000, 2, 100
 COORDINATORS_SWITCH_S = 0.0002  # While a thread plans a round, the loop waits so long after each system call.
 
 
@@ -107,7 +108,7 @@ def node(
     node.run_job = run_job
     gc.freeze()
     if me.control:
-        gc.set_threshold(COORDINATORS_YOUNG_OBJECTS)
+        gc.set_threshold(*COORDINATORS_COLLECTIONS)
         sys.setswitchinterval(COORDINATORS_SWITCH_S)
     if isinstance(node, Front):
         node.fork()
