@@ -10,7 +10,7 @@ from hypersum.errors import Unavailable
 from hypersum.node.follower import Follower
 from hypersum.node.relay import ask_each
 from hypersum.plan.bands import Shape
-from hypersum.plan.own_sums import Group, groups_to_sum, order_of, sum_of
+from hypersum.plan.own_sums import Group, are_many, groups_to_sum, order_of, sum_of
 from hypersum.plan.stored import LeafEntry, Ref
 from hypersum.plan.task import Order, Result
 from hypersum.protocol.messages import Add, AddOwn
@@ -21,6 +21,7 @@ from hypersum.work.stopwatch import Stopwatch
 
 PATIENCE_S = 4.0  # A node's share of a full day takes about one. Then a slow one stops, and holds nobody up.
 TABLE_PATIENCE_S = 12.0  # Its leaves are three times as large.
+LEAVES_A_TURN = 5000
 
 
 async def on_add_own(follower: Follower, call: AddOwn) -> list[Result]:
@@ -62,8 +63,9 @@ class OwnSums:
     async def fewer(self, leaves: Sequence[LeafEntry], round_id: str) -> list[LeafEntry]:
         """Return leaves with the same sum."""
         follower, shares = self._follower, defaultdict[str, list[Group]](list)
-        if not (groups := groups_to_sum(leaves, len(follower.layout.ring), self._shape)):
+        if not are_many(leaves, nodes := len(follower.layout.ring)):
             return list(leaves)
+        groups = await asyncio.to_thread(groups_to_sum, leaves, nodes, self._shape)
         async for group in paced(groups):
             if group not in self._sums and (node := group[0].ref.holders[0]) not in follower.quiet:
                 shares[node].append(group)
@@ -78,5 +80,6 @@ class OwnSums:
             self._sums |= {group: total for group, total in pairs if total}
         done = [(group, total) async for group in paced(groups) if (total := self._sums.get(group))]
         self.groups = {total.ref: group for group, total in done}
-        summed = {id(leaf) for group, _ in done for leaf in group}
-        return [*(leaf for leaf in leaves if id(leaf) not in summed), *(total for _, total in done)]
+        summed = {id(leaf) async for group, _ in paced(done) for leaf in group}
+        rest = [leaf async for leaf in paced(leaves, stride=LEAVES_A_TURN) if id(leaf) not in summed]
+        return [*rest, *(total for _, total in done)]

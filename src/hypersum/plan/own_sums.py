@@ -18,9 +18,13 @@ MAX_TILES = 2  # A sum has at most this many tiles' cells, which bounds a node's
 Group = tuple[LeafEntry, ...]
 
 
+def are_many(leaves: Sequence[LeafEntry], nodes: int) -> bool:
+    return len(leaves) >= MIN_LEAVES_A_NODE * nodes
+
+
 def groups_to_sum(leaves: Sequence[LeafEntry], nodes: int, shape: Shape) -> list[Group]:
     """Return groups of leaves that each lie on one node and are of one hour."""
-    if len(leaves) < MIN_LEAVES_A_NODE * nodes:
+    if not are_many(leaves, nodes):
         return []
     alike: dict[tuple[tuple[str, ...], int], list[LeafEntry]] = defaultdict(list)
     for leaf in leaves:

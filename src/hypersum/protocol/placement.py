@@ -66,6 +66,11 @@ class Layout:
         return sorted(active, key=lambda member: (places[member.id], member.zone))
 
     @cached
+    def cores(self) -> int:
+        """Those of the ring."""
+        return sum(member.cores for member in self.ring)
+
+    @cached
     def _promised(self) -> list[Member]:
         # A node that merely fell silent still counts: only an operator may lower the promise.
         return without_catalogs([member for member in self.members.values() if member.state != "draining"])

@@ -377,7 +377,7 @@ class Runner:
             cutoff = self.drafts.cutoff(day)
         if running.draft:
             base, drafted = await self.drafts.read(running.draft)
-        shape, cores = shape_of(state.settings), sum(member.cores for member in state.layout.ring)
+        shape, cores = shape_of(state.settings), state.layout.cores
         # What stands in for a missing capture may come much later. A new number needn't wait for that.
         if not (afresh or running.salvage or base.left_out) and (day.is_outnumbered or not failure.missing):
             waiting = () if failure.missing else ledger.receipts[base.cutoff : day.receipts]

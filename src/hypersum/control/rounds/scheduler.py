@@ -117,9 +117,7 @@ class Rounds:
 
     def _tiles(self, packets: int) -> float:
         """Return how many tiles for each core have as many cells as these are packets."""
-        return (
-            packets / self._state.settings.tile_cells / max(1, sum(m.cores for m in self._state.layout.ring))
-        )
+        return packets / self._state.settings.tile_cells / max(1, self._state.layout.cores)
 
     @property
     def is_idle(self) -> bool:

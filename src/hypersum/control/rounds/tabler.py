@@ -223,7 +223,7 @@ class Tabler:
         if not (day.newest and (receipts := day.included - day.next_table.cutoff)):
             return 0
         state, packets = self._term.state, day.newest.packets * receipts // day.included
-        return steps_in(0, packets, sum(m.cores for m in state.layout.ring), state.settings.tile_cells)
+        return steps_in(0, packets, state.layout.cores, state.settings.tile_cells)
 
     async def _attempt(self, name: str) -> None:
         owed, rank, started_s = self._owed[name], self._rank(name), monotonic()
@@ -257,7 +257,7 @@ class Tabler:
         base = await self._base(day, owed)
         if base.cutoff < max(day.expired, day.unkept):
             return self._end(day, replace(base, lacks="some of its captures were let go without it"))
-        shape, cores = shape_of(term.state.settings), sum(member.cores for member in term.state.layout.ring)
+        shape, cores = shape_of(term.state.settings), term.state.layout.cores
         count = partial(step_of, receipts[base.cutoff - start :], cores, shape.tile_cells)
         try:
             firsts = self._firsts(day, ledger, base.cutoff, owed)
