@@ -11,11 +11,13 @@ from hypersum.control.rounds.runner import Runner
 from hypersum.control.rounds.sifter import sift_day
 from hypersum.control.rounds.tabler import MOST_STILL_S
 from hypersum.errors import Busy, Copy, HypersumError
+from hypersum.plan import records
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import VOID
 from hypersum.plan.retraction import files_of
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
+from hypersum.store.blob_names import owner_of
 from tests.simulation.captures import File, file_of, spliced
 from tests.simulation.judge import now_s
 from tests.simulation.live import Followed
@@ -325,12 +327,16 @@ def test_nothing_takes_an_equal_file_that_came_after_a_retraction_was_called_off
         assert (await cluster.send(MISNAMED)).duplicate
         if then == "another retraction":
             ids = tuple(file.id for file in files_of(ledger) if file.name != WRONG.name)
-            with pytest.raises(HypersumError, match="would also lose"):
-                await cluster.ask(api.Retract(DAY, ids, equal_too=True))
-        else:
-            await cluster.publish(api.Rebuild if "rebuild" in then else api.Publish, DAY)
-            await cluster.lose_the_catalog({})
-            await restored(cluster)
+            cluster.judge.require = lambda *_: None  # It lets only the wrong file leave.
+            status = await reach(cluster, await cluster.ask(api.Retract(DAY, ids, equal_too=True)))
+            await asyncio.sleep(20)
+            assert status.included_packets == await packets(cluster) == 300
+            assert (await cluster.send(MISNAMED)).duplicate
+            await cluster.publish(api.Rebuild, DAY)  # So its capture is there too.
+            return
+        await cluster.publish(api.Rebuild if "rebuild" in then else api.Publish, DAY)
+        await cluster.lose_the_catalog({})
+        await restored(cluster)
         await asyncio.sleep(20)
         await is_sound(cluster, 305)
 
@@ -374,6 +380,44 @@ def test_nor_one_that_only_the_other_history_knew_of_once_the_retraction_has_end
         cluster = await parted(retracts, *steps, shared=shared, is_pruned=state == "pruned")
         assert await packets(cluster) == 305 + 5 * len(more)
         assert "another file rests on" in cluster.judge.day(DAY).called_off
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize(("retracts", "late"), [("true", 3), ("side", 0), ("side", 3)])
+@pytest.mark.parametrize("has_capture", [True, False])
+def test_only_that_file_stays_and_readers_are_told_of_each_that_does(retracts, has_capture, late):
+    async def retract(cluster, file):
+        ledger = Ledger(one.record for one in await cluster.ask(api.ListReceipts(DAY)))
+        ids = tuple(one.id for one in files_of(ledger) if one.name == file.name)
+        await reach(cluster, await cluster.ask(api.Retract(DAY, ids)))
+
+    def counted(cluster):
+        ref = (newest := cluster.judge.day(DAY).publication).manifest.ref
+        manifest = records.decode_manifest(cluster.judge._read(ref), ref)
+        return newest.packets, {file.name for file in manifest.retracted if file.is_counted}
+
+    async def scenario():
+        cluster = await started("abc" * 3, keep_versions_s=10**6)
+        cluster.judge.require, cluster.judge.on_ack, fork = lambda *_: None, lambda *_: None, Fork(cluster)
+        await fork.true_history([WRONG, *FILES[:2]])
+        uploads = set()  # The equal file's may have taken the place of the first.
+        for name, then in ("true", fork.side_history), ("side", fork.restore):
+            for file in (FILES[1], WRONG) if name == retracts else (*FILES[2 : 2 + late], MISNAMED):
+                await (retract(cluster, file) if name == retracts else publish(cluster, [file], DAY))
+                listed = await cluster.ask(api.ListReceipts(DAY))
+                uploads |= {one.record.segment.upload for one in listed if one.record.name == WRONG.name}
+            await asyncio.sleep(30)
+            for disk in cluster.disks.values() if name == "side" and not has_capture else ():
+                for blob in [blob for blob in disk.blobs if owner_of(blob) in uploads]:
+                    del disk.blobs[blob]
+            await then()
+        await asyncio.sleep(30)
+        if not has_capture:  # The day can't be added up again.
+            assert counted(cluster) == (310 + 5 * late, {WRONG.name, FILES[1].name})
+            await publish(cluster, [MISNAMED, FILES[0]], DAY)
+            await retract(cluster, FILES[1])
+        assert counted(cluster) == (305 + 5 * late, {WRONG.name})
 
     simulate(scenario(), 0)
 

@@ -9,8 +9,6 @@ from collections.abc import Collection, Iterable, Sequence
 from math import inf
 from shlex import quote
 
-from msgspec.structs import replace
-
 from hypersum.capture.names import text_of
 from hypersum.errors import Busy, Copy, HypersumError, Refused
 from hypersum.plan import records, sifting
@@ -230,11 +228,3 @@ def require_known(day: str, files: Iterable[Retracted], listed: Iterable[Retract
 
 def _undoing(day: str, file: Retracted) -> str:
     return f"`hypersum retract {day} --file {quote(f'{file.tap}/{file.name}')} --undo`"
-
-
-def as_listed(files: Iterable[Retracted], day: Day, ledger: Ledger, cutoff: int) -> list[Retracted]:
-    """Return a day's retractions for the manifest of its next snapshot."""
-    return [
-        replace(file, is_counted=not (day.retracting and file.stands) and counts(ledger, file, cutoff))
-        for file in files
-    ]

@@ -16,7 +16,7 @@ from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Table
 from hypersum.plan.receipt import Receipt
-from hypersum.plan.retraction import as_listed, indexes_of
+from hypersum.plan.retraction import indexes_of
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.stored import LeafEntry, Ref
@@ -25,7 +25,7 @@ from hypersum.store.index import DayIndex
 from hypersum.work.band import lead
 from hypersum.work.crew import HERE, Crew
 from hypersum.work.gathering import CapturesMissing, gather
-from hypersum.work.retracting import ledger_to_add
+from hypersum.work.retracting import as_listed, leaving, ledger_to_add
 from hypersum.work.round import Contents, Round, read_contents
 from hypersum.work.sifting import perform, sift
 from hypersum.work.site import all_of
@@ -73,7 +73,7 @@ class FolderRounds:
         try:
             await self._round(day, Contents(), recount=True)
         except CapturesMissing as error:
-            ledger, files = await self._index.ledger(name), self._index.retractions.standing(name)
+            files = leaving(self._index, name, ledger := await self._index.ledger(name))
             if day.retracting and not sifting.obstacle(day, ledger, indexes_of(ledger, files)):
                 return await self._sift(day)
             raise Unavailable(
@@ -119,7 +119,7 @@ class FolderRounds:
     ) -> None:
         """Publish what a round has added. With a `table`, that takes the place of the day's."""
         index = self._index
-        retracted = as_listed(index.retractions.of(day.day), day, ledger, contents.cutoff)
+        retracted = as_listed(index, day, ledger, contents.cutoff)
         before = await self.with_senders(stopped_taps.day_before(day.day))
         silent = stopped_taps.silent_taps(index.day(day.day), before, contents.taps, _is_never)
         pointer, _ = await round_.write(

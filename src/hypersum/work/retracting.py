@@ -2,16 +2,19 @@
 
 import logging
 from collections.abc import Collection, Mapping
+from contextlib import suppress
 
 from msgspec.structs import replace
 
+from hypersum.capture.sample import Query
 from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Receipt
 from hypersum.plan.retracted import Retracted
-from hypersum.plan.retraction import NAMED_FILES, files_of, indexes_of, require_separable, without
+from hypersum.plan.retraction import NAMED_FILES, counts, files_of, indexes_of, require_separable, without
 from hypersum.store.index import DayIndex
+from hypersum.work.pieces import Pieces
 from hypersum.work.site import Site
 
 log = logging.getLogger(__name__)
@@ -30,10 +33,9 @@ def checked(
     if not files:
         return []
     # A retraction that was called off still stands, and goes with the next.
-    require_separable(day, ledger, [*files, *standing])
-    _require_given_up(index, name, ledger, [file for file in standing if file.id not in wanted])
+    require_separable(day, ledger, [*files, *leaving(index, name, ledger)])
     if not equal_too:
-        _require_given_up(index, name, ledger, files)
+        _require_no_equal(index, name, ledger, files)
         _require_notes(day, {at: ledger.receipts[at] for at in indexes_of(ledger, files)})
     return [replace(file, given_up=tuple(_resting_on(index, name, ledger, [file]))) for file in files]
 
@@ -43,17 +45,22 @@ def _resting_on(index: DayIndex, day: str, ledger: Ledger, files: Collection[Ret
     return sorted({one.origin for one in index.equals.resting_on(day, going)})
 
 
-def _require_given_up(index: DayIndex, day: str, ledger: Ledger, files: Collection[Retracted]) -> None:
-    """Raise if another tap's file would go with these, unless the operator's word on them has named it."""
+def leaving(index: DayIndex, day: str, ledger: Ledger) -> list[Retracted]:
+    """Return a day's retracted files, but for those on which a file rests that no operator has given up."""
+    files = index.retractions.standing(day)
     given_up = {name for file in files for name in file.given_up}
-    if names := [name for name in _resting_on(index, day, ledger, files) if name not in given_up]:
-        remedy = "Then add --equal-too"
-        if any(file.stands for file in files):
-            remedy = "An earlier retraction of that was called off: --undo it, or repeat it with --equal-too"
+    if given_up.issuperset(_resting_on(index, day, ledger, files)):
+        return files
+    return [file for file in files if given_up.issuperset(_resting_on(index, day, ledger, [file]))]
+
+
+def _require_no_equal(index: DayIndex, day: str, ledger: Ledger, files: Collection[Retracted]) -> None:
+    """Raise if another tap's file would go with these."""
+    if names := _resting_on(index, day, ledger, files):
         raise HypersumError(
             f"{day} would also lose {', '.join(names[:NAMED_FILES])}, which was acknowledged as equal to "
             "what would be retracted, so its own tap may have removed it. If it is to count, keep a copy to "
-            f"send afterwards, as with `hypersum packets`. {remedy}"
+            f"send afterwards, as with `hypersum packets`. Then add --equal-too"
         )
 
 
@@ -81,11 +88,31 @@ def owing(day: Day, now_s: float) -> Day:
 
 async def ledger_to_add(index: DayIndex, site: Site, day: Day) -> Ledger:
     """Return the receipts that a round of the day adds. If it is `retracting`, some are void."""
-    ledger, files = await index.ledger(day.day), index.retractions.standing(day.day)
-    return await site.compute(lambda: without(ledger, files)) if day.retracting else ledger
+    ledger = await index.ledger(day.day)
+    if not day.retracting:
+        return ledger
+    files = leaving(index, day.day, ledger)
+    return await site.compute(lambda: without(ledger, files))
 
 
-async def owe_after_restore(index: DayIndex, now_s: float) -> None:
+def as_listed(index: DayIndex, day: Day, ledger: Ledger, cutoff: int) -> list[Retracted]:
+    """Return a day's retractions for the manifest of its next snapshot."""
+    going = {file.id for file in leaving(index, day.day, ledger)} if day.retracting else ()
+    files = index.retractions.of(day.day)
+    return [replace(file, is_counted=file.id not in going and counts(ledger, file, cutoff)) for file in files]
+
+
+async def _are_readable(pieces: Pieces, ledger: Ledger, files: Collection[Retracted]) -> bool:
+    """The history that retracted them may have deleted every copy."""
+    with suppress(HypersumError):
+        for segment in (ledger.receipts[at].segment for at in sorted(indexes_of(ledger, files))):
+            for at in range(len(segment.pieces) if segment.end else 0):
+                await pieces.search(segment, at, Query(((0, 1),)))
+        return True
+    return False
+
+
+async def owe_after_restore(index: DayIndex, pieces: Pieces, now_s: float) -> None:
     """Have each day let go of the files that another history has retracted."""
     for name in sorted(index.retractions.days):
         if not ((files := index.retractions.standing(name)) and index.day(name).receipts):
@@ -100,14 +127,23 @@ async def owe_after_restore(index: DayIndex, now_s: float) -> None:
             continue
         if not indexes_of(ledger, files):
             continue
-        day, is_separable = index.day(name), False
+        going, is_separable = leaving(index, name, ledger), True
         try:
-            require_separable(day, ledger, files)
-            is_separable = True
-            _require_given_up(index, name, ledger, files)
-            index.put(owing(day, now_s))
+            require_separable(index.day(name), ledger, going)
         except HypersumError as error:
             log.error("%s has a retracted file again: %s", name, error)
-            if day.retracting or not (day.called_off or day.rebuild > day.last_version):
-                day = day.without_recount("a restore has found that another file rests on a retracted one")
-            index.put(replace(day, doubtful=day.doubtful or not is_separable))
+            is_separable = False
+        kept = [file for file in files if file not in going] if index.day(name).keeps_all else []
+        if is_separable and indexes_of(ledger, going) and await _are_readable(pieces, ledger, kept):
+            index.put(owing(index.day(name), now_s))
+        else:
+            index.put(_keeping(index.day(name), is_doubtful=not is_separable))
+
+
+def _keeping(day: Day, *, is_doubtful: bool) -> Day:
+    """Return a day that keeps its retracted files, and owes a version whose manifest says so."""
+    if day.retracting or not (day.called_off or day.rebuild > day.last_version):
+        day = day.without_recount("a restore has found that another file rests on a retracted one")
+    if day.publication and not (day.awaited or day.published < day.receipts):
+        day = replace(day, last_version=day.last_version + 1)
+    return replace(day, doubtful=day.doubtful or is_doubtful)

@@ -12,7 +12,7 @@ from hypersum.plan.retracted import Retracted
 from hypersum.plan.retraction import indexes_of, require_separable
 from hypersum.protocol import api
 from hypersum.store.index import DayIndex
-from hypersum.work.retracting import checked, owing
+from hypersum.work.retracting import checked, leaving, owing
 
 
 class Retracting:
@@ -24,23 +24,21 @@ class Retracting:
 
     async def _goes_on_without(self, name: str, ids: Collection[str]) -> bool:
         """Return whether a retraction under way has anything left to do once these are undone."""
-
-        def others() -> list[Retracted]:
-            return [file for file in self._index.retractions.standing(name) if file.id not in ids]
-
-        if not (self._index.day(name).retracting and others()):
+        standing = self._index.retractions.standing(name)
+        if not (self._index.day(name).retracting and any(file.id not in ids for file in standing)):
             return False
         ledger = await self._index.ledger(name)
         if not (day := self._index.day(name)).retracting or not day.keeps_all:  # A tap can't go in part.
             return False
+        others = [file for file in leaving(self._index, name, ledger) if file.id not in ids]
         try:
-            require_separable(day, ledger, others())
+            require_separable(day, ledger, others)
         except HypersumError as error:
             raise Busy(
                 f"what stays retracted can't go without it, so this waits until all has gone from {name}. "
                 "To call that off, undo them together"
             ) from error
-        return bool(indexes_of(ledger, others()))
+        return bool(indexes_of(ledger, others))
 
     async def retract(self, call: api.Retract) -> api.Goal:
         index, name, goes_on = self._index, call.day, True

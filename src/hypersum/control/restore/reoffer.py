@@ -115,7 +115,7 @@ class Orphans:
                 break
             await asyncio.sleep(RETRY_S)
         self._stuck = {}
-        await owe_after_restore(self._index, self._term.now_s())
+        await owe_after_restore(self._index, self._pieces, self._term.now_s())
         for day in list(self._index.days.values()):
             if (day.publication or day.day in published) and day.published < day.receipts:
                 self._index.put(day.request(self._term.now_s()))

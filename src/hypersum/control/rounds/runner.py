@@ -39,7 +39,6 @@ from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.first_close import FirstClose, slowest
 from hypersum.plan.manifest import Opening, Part, Table
 from hypersum.plan.receipt import Receipt
-from hypersum.plan.retraction import as_listed
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.stored import Piece, Ref
@@ -50,7 +49,7 @@ from hypersum.store.waiting import wait_at_most
 from hypersum.work.gathering import Gathered, gather
 from hypersum.work.pages import read_manifest
 from hypersum.work.pieces import Pieces
-from hypersum.work.retracting import ledger_to_add
+from hypersum.work.retracting import as_listed, ledger_to_add
 from hypersum.work.round import Contents, Round, read_contents
 from hypersum.work.site import all_of
 
@@ -266,7 +265,7 @@ class Runner:
             signed_off=sorted(taps.difference(unsigned)),
             declared={tap: n for tap, n in sorted(state.writers.items()) if n > 1 and tap in contents.taps},
             silent_taps=self._silent_taps(name, contents),
-            retracted=as_listed(index.retractions.of(name), day, ledger, contents.cutoff),
+            retracted=as_listed(index, day, ledger, contents.cutoff),
             now_s=self._term.now_s(),
         )
         both: list[Awaitable[Any]] = [writing, show()]
