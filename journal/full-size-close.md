@@ -88,3 +88,32 @@ This run had the first changes to uploads, rounds, takeovers and readers. Every 
 | Its zone paused | 15.2 | | | |
 
 The first start took 10 s. `verify` took 5.5 s, with at most 639 MiB on a control node.
+
+## After: a real backlog on 130 nodes, at `5dc84339`
+
+125 one-core workers each generated and sent a full day's share, 17 billion packets in all, beside five control nodes and 12 taps. **Every answer and all 778 million cells were right.**
+Then the same machines ran `86c66224` on the same files, with its answers checked but not each cell. The floor was 1.7 s, and the median tap's 1.3.
+
+| Seconds | `86c66224` | `5dc84339` |
+| --- | --- | --- |
+| Backlog | 379 | 375 |
+| A worker's peak memory in it, in MiB: median (most) | 896 (1,122) | 783 (926) |
+| **Close straight after it** | **18.7** | **5.7** |
+| The next close, 5 s later | 23.4 | 4.6 |
+
+The old closes took so long because their taps waited for nodes 58 and 65% of the time. This is where the new time went:
+
+| Seconds from the step's start | In all | Half | 90% | Last | Until the 90% | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| **Backlog,** 125 senders | 375 | 344 | 369 | 375 | Computing 45%, sending 26%, host 15%, waiting 14% | Slower machines, by 1.12 times |
+| **Close after it:** taps | 5.7 | 2.9 | 3.2 | 3.8 | Computing 30%, sending 26%, host 20%, waiting for nodes 15% | Its host took 46% |
+| Then adding | | 4.8 | 5.2 | 5.6 | Computing 42%, waiting within a task 37%, sending 12% | More work: 1.8 times the CPU |
+| **Third close:** taps | 4.3 | 2.4 | 2.7 | 3.2 | Computing 34%, sending 30%, host 21%, waiting for nodes 9% | Its host took 35% |
+| Counting, 113 workers | | 1.8 | 2.5 | 3.0 | No work 39%, waiting for a tap's bytes or a carry 19%, computing 18%, sending 15% | They waited for the last taps |
+| Adding, 114 workers | | 3.7 | 4.0 | 4.2 | Computing 48%, no work 31%, waiting for reads 7%, sending 6% | More work: 1.6 times the CPU |
+| **2,000 packets a tap:** adding, from 1.0 | 2.7 | 1.7 | 1.9 | 2.5 | No work 53%, computing 35% | Its host took 65% |
+| **Coordinator and 1% killed:** taps | 5.2 | 2.8 | 2.9 | 3.1 | Computing 31%, sending 27%, host 21%, waiting for nodes 19% | Its host took 29% |
+| Then adding | | 3.8 | 4.0 | 5.0 | Computing 45%, no work 30% | More work: 2.1 times the CPU |
+
+In the third close a shard took 0.5 s, and 1.0 for the slowest 1%. A task of adding took 0.13 and 0.7. Bytes could be read 29 s after the first publication, with two more closes between.
+**So a close on these machines takes 2.6 floors, and 3.4 straight after a backlog.** The taps' cores are busy or taken for 85% of an upload.
