@@ -6,6 +6,7 @@ from collections import Counter
 from concurrent.futures import Future
 from contextlib import nullcontext
 from itertools import count
+from math import inf
 from types import SimpleNamespace
 
 import numpy as np
@@ -33,6 +34,7 @@ OTHER = "f" * 16
 def test_a_job_beside_another_reader_s_waits_for_as_long_as_the_cluster_stands_back(monkeypatch, wait):
     looks, release, ended = threading.Semaphore(0), threading.Event(), threading.Semaphore(0)
     monkeypatch.setattr(jobs, "CLOSE_S", 0)
+    monkeypatch.setattr(jobs, "QUICK_S", -inf)
     monkeypatch.setattr(jobs, "sleep", lambda _: (looks.release(), release.wait(0.01)))
 
     def run(job, site):
@@ -72,8 +74,50 @@ def test_a_job_beside_another_reader_s_waits_for_as_long_as_the_cluster_stands_b
         release.set()
 
 
+@pytest.mark.parametrize(
+    ("work_s", "round_s", "turn_s", "ends_s"),
+    [(0.5, 0, 0, 0.5), (0.5, 3, 0, 3.5), (0.5, 0, 3, 3.5), (1.5, 0, 0, 15)],
+)
+def test_beside_another_reader_a_quick_job_waits_only_for_the_round(
+    monkeypatch, work_s, round_s, turn_s, ends_s
+):
+    """The cluster stands back for 15 s, as it does again and again beside ordinary uploads."""
+    clock, release = SimpleNamespace(now_s=0), threading.Event()
+
+    def spend(seconds):
+        clock.now_s += seconds
+        node.storage.follower.stands_back = clock.now_s < 15
+
+    def run(job, site):
+        if not job:
+            return release.wait(60)
+        with site.turn("lead"):
+            site.stand_back()
+            spend(work_s)
+            site.stand_back()
+
+    async def scenario():
+        runner = jobs.Jobs(node)
+        runner.is_closing = lambda: clock.now_s < round_s
+        runner.queues["lead"] = SimpleNamespace(taken=lambda *_: nullcontext(spend(turn_s)))
+        other = asyncio.ensure_future(runner.run(OTHER, b""))
+        await asyncio.sleep(0)
+        try:
+            await runner.run(QUERY, b"wide")
+        finally:
+            release.set()
+        await other
+
+    node = node_with(run)
+    monkeypatch.setattr(jobs, "monotonic", lambda: clock.now_s)
+    monkeypatch.setattr(jobs, "sleep", spend)
+    asyncio.run(scenario())
+    assert clock.now_s == pytest.approx(ends_s, abs=1.5 * jobs.LOOK_S)
+
+
 @pytest.mark.parametrize("why", ["steady", "crowded", "neither"])
-def test_a_job_that_gives_way_has_its_jobs_on_other_nodes_do_so(why):
+def test_a_job_that_gives_way_has_its_jobs_on_other_nodes_do_so(monkeypatch, why):
+    monkeypatch.setattr(jobs, "QUICK_S", -inf)
     routes, release, part = [], threading.Event(), SimpleNamespace(encoded=lambda: b"part", decoded=bytes)
 
     async def exchange(_line, _method, route, _body):

@@ -7,8 +7,9 @@ A reader sends its jobs to one node. A job may share work out, and then sends jo
 to fetch. `<query>` is 16 hexadecimal digits, which name all the scratch of one question.
 
 A reader that has been asking for some seconds adds `?steady`. Its wide sweeps then wait from a close's first
-signs, as other work that can wait does. So do all wide jobs on a node that has several readers' jobs. Either
-kind adds `?steady` to the jobs that it sends on. A lone question waits only for the close's round.
+signs, as other work that can wait does. So do wide jobs that have worked for a second, on a node that has
+several readers' jobs. Either kind adds `?steady` to the jobs that it sends on. A lone or quick question waits
+only for the close's round.
 """
 
 import re

@@ -6,7 +6,7 @@ import re
 from collections import Counter, defaultdict
 from collections.abc import Coroutine, Iterator, Sequence
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
-from contextlib import AbstractContextManager, AsyncExitStack, contextmanager, nullcontext, suppress
+from contextlib import AsyncExitStack, contextmanager, nullcontext, suppress
 from functools import cached_property, partial
 from itertools import islice
 from math import inf
@@ -37,6 +37,7 @@ T = TypeVar("T")
 
 TURN_S = 0.01  # How long a job works before it looks for an upload or a round again.
 CLOSE_S = 6.0  # The longest that a lone question waits for one publication, which may be a rebuild's.
+QUICK_S = 1.0  # A job that has worked no longer waits only as a lone question does, whoever else is there.
 LOOK_S = 0.1  # How often a job that stands back looks whether it may go on.
 SCRATCH_S = 3600  # What a reader hasn't deleted by then, it has abandoned.
 MAX_JOBS = 1024  # Each has a thread. All but a few wait for a core, or for their teams.
@@ -100,6 +101,7 @@ class _Site:
         self._loop = asyncio.get_running_loop()
         self._prefix = f"{SCRATCH}/0-{query}.{PARTIAL}-"  # A node deletes partials when it starts.
         self._turn_ends_s, self._is_steady = 0.0, is_steady
+        self._quick_until_s = monotonic() + QUICK_S
         self._room_bytes: int | None = None
         self._found: dict[str, int] = {}  # The scratch that was there when the room was reckoned.
         self.resting = AsyncExitStack()
@@ -148,20 +150,29 @@ class _Site:
     def is_crowded(self) -> bool:
         return any(site.query != self.query for site in [*self._jobs.sites])
 
-    def turn(self, queue: Queue) -> AbstractContextManager[None]:
-        return self._jobs.queues[queue].taken(self.query, self._require_reader)
+    @contextmanager
+    def turn(self, queue: Queue) -> Iterator[None]:
+        asked_s = monotonic()
+        with self._jobs.queues[queue].taken(self.query, self._require_reader):
+            self._quick_until_s += monotonic() - asked_s
+            yield
 
     @property
     def _gives_way(self) -> bool:
-        """Whether it waits from a close's first signs. Its jobs on other nodes then do so too."""
-        return self._is_steady or self.is_crowded
+        """Whether it waits from a close's first signs. Its jobs on other nodes then do so too.
+
+        Quick questions that waited would pile up, and so be the crowd that makes the next ones wait.
+        """
+        return self._is_steady or (monotonic() >= self._quick_until_s and self.is_crowded)
 
     def stand_back(self) -> None:
         """The coordinator's credit limits the wait: see `node/standing_back.py`."""
         follower = self._storage.follower
         while self._jobs.is_closing() or (follower.stands_back and self._gives_way):
             self._require_reader()
+            stood_s = monotonic()
             sleep(LOOK_S)
+            self._quick_until_s += monotonic() - stood_s
 
     def pause(self) -> None:
         self._require_reader()
