@@ -12,7 +12,7 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | A loss | One of two histories has retracted a file and let every copy of it go, and the other has taken an equal one. After a restore the day waits, and names the file to send | [E1102](bugs/E1102.md) |
 | A lost copy | A node's first start under this release is on older data under its mount point, or a new node's disk was never mounted. A copy of a whole device, or one onto a disk that was formatted in the same second, starts within 2.5 s of the disk's last echo | [N1203](bugs/N1203.md) |
 | A double count | A followed file is a merge, and none of its appends has all of the counted file. An append is a copy of under a tenth of another tap's file, or of its appends that have yet to be compacted | [N1205](bugs/N1205.md) |
-| A wrong note | `taps` gives each day all the tunnelled packets and fragments of a piece that passes midnight | [R1007](bugs/R1007.md) |
+| A wrong note | `taps` gives each day all the tunnelled packets and fragments of a piece that passes midnight, if an earlier release counted it | [R1007](bugs/R1007.md) |
 | A wrong note | A copy of several taps' files gives one of them the drops that only it states | [B1203](bugs/B1203.md) |
 | A wrong answer | A file was retracted and that was undone, while another history served that never heard of either. After a restore the file counts if its tap repeated any file of that day there, or if that history's later captures have expired | [N1201](bugs/N1201.md) |
 | A wrong answer | An archive other than the home serves a wrong day until its next run, and so does the home if `delete --wrong` can't reach it. An archive of release 0.9.0 or earlier lists a tap that was retired after its last day | [delete-says-why](delete-says-why.md) |

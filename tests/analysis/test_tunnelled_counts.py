@@ -1,7 +1,5 @@
 """`taps` counts the tunnelled packets that a day has, each once."""
 
-import pytest
-
 from hypersum.build import build
 from hypersum.periods import DAY_S, start_s
 from tests.capture import forms
@@ -27,6 +25,8 @@ def test_a_file_that_has_grown_counts_its_beginning_once(tmp_path):
     assert [tunnelled(tmp_path, packets[:end], DAY) for end in (200, 300, 400)] == [200, 300, 400]
 
 
-@pytest.mark.xfail(strict=True, reason="R1007")
 def test_a_piece_that_passes_midnight_counts_each_day_s_own(tmp_path):
-    assert tunnelled(tmp_path, mirrored(plain(DAY_S - 400)) + plain(DAY_S), NEXT_DAY) == 0
+    packets = mirrored(plain(DAY_S - 400)) + plain(DAY_S)
+    assert [tunnelled(tmp_path, packets, day) for day in (DAY, NEXT_DAY)] == [400, 0]
+    packets += mirrored(plain(DAY_S + 400))[:150]
+    assert [tunnelled(tmp_path, packets, day) for day in (DAY, NEXT_DAY)] == [400, 150]

@@ -32,7 +32,7 @@ from hypersum.capture.evidence import PcapngWriter
 from hypersum.capture.pieces import NoHandOver, count_piece
 from hypersum.capture.records import DETAIL
 from hypersum.capture.sample import SAMPLE_MARKS
-from hypersum.capture.window import NOTES, Position, Sampler, Window
+from hypersum.capture.window import NOTES, RUN_WORDS, Position, Sampler, Window
 from hypersum.errors import Refused
 from hypersum.native import _loops
 from tests.capture import counting, forms
@@ -138,7 +138,9 @@ def compare_walks(data, format, big, limit, exact, trust, is_mirror):
     for room, is_plodding in (0, False), (limit, False), (limit, True):
         described.append(details := np.zeros(room, DETAIL))
         filled, sampler = Window(Position(), 1, noted=noted).filled.copy(), Sampler(SAMPLE_MARKS + 1)
-        outputs = [np.zeros(limit * words, np.uint64) for words in (12, 1 + notes, 1 + notes, 4 + notes)]
+        outputs = [
+            np.zeros(limit * words, np.uint64) for words in (RUN_WORDS, 1 + notes, 1 + notes, 4 + notes)
+        ]
         stop, at, size, _ = _loops.walk(
             format,
             big,

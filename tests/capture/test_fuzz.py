@@ -9,7 +9,7 @@ import pytest
 
 from hypersum.capture.records import DETAIL
 from hypersum.capture.sample import SAMPLE_MARKS
-from hypersum.capture.window import Position, Sampler, Window
+from hypersum.capture.window import RUN_WORDS, Position, Sampler, Window
 from hypersum.native import _loops
 from tests.capture.fuzz import fuzz, run_sanitized
 
@@ -34,10 +34,10 @@ def test_the_walk_and_the_decoders_stay_inside_their_buffers():
 
 @pytest.mark.parametrize("short", range(6))
 def test_the_walk_refuses_an_output_that_is_too_small(short):
-    outputs = [np.empty((5 - (n == short), words), np.uint64) for n, words in enumerate((12, 1, 1, 4))]
+    outputs = [np.empty((5 - (n == short), words), np.uint64) for n, words in enumerate((RUN_WORDS, 1, 1, 4))]
     details = np.empty(5 - (short == 4), DETAIL)
     filled, sampler = Window(Position()).filled, Sampler(SAMPLE_MARKS + 1 - (short == 5))
     with pytest.raises(ValueError, match="don't fit"):
         _loops.walk(3, False, 0, 5, b"", b"", details, filled, *outputs, sampler.data)
-    outputs = [np.empty((5, words), np.uint64) for words in (12, 1, 1, 4)]
+    outputs = [np.empty((5, words), np.uint64) for words in (RUN_WORDS, 1, 1, 4)]
     _loops.walk(3, False, 0, 5, b"", b"", np.empty(5, DETAIL), filled, *outputs, Sampler().data)

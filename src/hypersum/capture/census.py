@@ -68,6 +68,9 @@ class HourCount(Struct, frozen=True, gc=False, omit_defaults=True):
     rows_print: int | None = None
     taps_print: int | None = None
     destinations_print: int | None = None
+    # The packets of each of `tunnels.KINDS`, and the later fragments. It is empty if all are 0, and before
+    # release 0.11.0, when only the census had them.
+    tunnelled: tuple[int, ...] = ()
 
     @property
     def has_prints(self) -> bool:

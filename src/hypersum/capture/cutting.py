@@ -1,6 +1,5 @@
 """Cut a capture into windows and hours, give every packet a time, and enforce the limits on time."""
 
-from collections import Counter
 from collections.abc import Iterator
 
 from hypersum.capture.carry import Carry
@@ -32,8 +31,6 @@ class Cutter:
         # The second for packets that have none before them.
         self.first_s = None if start.position.latest_s == UNTIMED else start.position.latest_s
         self.identities: dict[int, bytes] = {}  # After 1 and SHARED_START packets, once they are passed.
-        self.tunnelled: Counter[str] = Counter()
-        self.fragments = 0
 
     @property
     def position(self) -> Position:
@@ -62,9 +59,6 @@ class Cutter:
             self._admit(part.epoch_hour)
             if is_counted:
                 waiting.append(part)
-        if is_counted:
-            self.tunnelled.update(window.tunnelled)
-            self.fragments += window.fragments
         if (first_s := self.first_s) is not None:
             for part in waiting:
                 yield part.dated(first_s) if part.first_s == UNTIMED else part

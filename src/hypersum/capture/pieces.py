@@ -39,6 +39,7 @@ from hypersum.capture.parallel import ParallelContent
 from hypersum.capture.records import Bookmark
 from hypersum.capture.tally import Tally
 from hypersum.capture.threads import in_order
+from hypersum.capture.tunnels import tunnelled_in
 from hypersum.capture.window import HourKeys, Position
 from hypersum.errors import InvariantError, Refused
 
@@ -122,6 +123,7 @@ def count_piece(
     records, position, before = cutter.records, cutter.position, cutter.records.before_last
     # Two copies that differ in their last packet must still find each other.
     is_start_unsure = records.sure and position.packets == SHARED_START
+    tunnelled, fragments = tunnelled_in(hours := tally.hours())
     return PieceCensus(
         misread_form=records.misread_form,
         first=start.position.packets,
@@ -129,11 +131,11 @@ def count_piece(
         identity=position.identity,
         head=cutter.identities.get(1, b""),
         start=b"" if is_start_unsure else cutter.identities.get(SHARED_START, b""),
-        hours=tally.hours(),
+        hours=hours,
         unaddressed=tally.unaddressed(),
         cut_short=records.cut_short or content.cut_short,
-        tunnelled=dict(sorted(cutter.tunnelled.items())),
-        fragments=cutter.fragments,
+        tunnelled=tunnelled,
+        fragments=fragments,
         stated=records.stated,
         mirror=start.mirror,
         left_over=records.left_over + content.left_over,

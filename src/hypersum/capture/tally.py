@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 
 from msgspec.structs import replace
 
+from hypersum.capture import tunnels
 from hypersum.capture.census import HourCount, Span
 from hypersum.capture.window import HourKeys
 from hypersum.matrix.cells import count_keys
@@ -12,7 +13,7 @@ from hypersum.native import _loops
 
 
 def _columns(total: HourCount, part: HourKeys) -> list[int]:
-    """Return the last five fields of an hour's count, with more packets."""
+    """Return the table's five fields of an hour's count, with more packets."""
     before = total.opens, total.accepts, total.rows_print, total.taps_print, total.destinations_print
     more = (_loops.table_prints(section, keys) for section, keys in part.keys.items())
     return [sum(filter(None, terms)) % 2**64 for terms in zip(before, *more, strict=True)]
@@ -30,7 +31,7 @@ class Tally:
         if Section.UNADDRESSED in part.keys:
             cells = count_keys(Section.UNADDRESSED, part.keys[Section.UNADDRESSED][:, :1])
             self._reasons.update(dict(zip(cells.keys[:, 0].tolist(), cells.counts.tolist(), strict=True)))
-        self._totals[hour] = HourCount(
+        count = HourCount(
             hour,
             total.packets + sum(map(len, part.keys.values())),
             (total.fingerprint + sums.fingerprint) % 2**64,
@@ -44,6 +45,7 @@ class Tally:
             total.merged + part.merged,
             *(_columns(total, part) if part.is_noted else ()),
         )
+        self._totals[hour] = replace(count, tunnelled=tunnels.added((total.tunnelled, part.tunnelled)))
         runs = self._windows[hour]
         start = runs.pop()[0] if runs and runs[-1][1] >= part.window else part.window
         runs.append((start, part.window + 1))

@@ -6,10 +6,23 @@ addresses, and that is said aloud. A tap that is declared a *mirror* is counted 
 it. Each receipt records it, and every later reading follows the receipt.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping, Sequence
+
+from hypersum.capture.census import HourCount
 
 # The native walk knows this order. GRE counts only where it carries whole Ethernet frames.
 KINDS = ("ERSPAN", "TZSP", "VXLAN", "Geneve", "GRE", "HP ERM")
+
+
+def added(counts: Iterable[Sequence[int]]) -> tuple[int, ...]:
+    """Return the sum of some hours' `tunnelled`."""
+    return tuple(map(sum, zip(*filter(any, counts), strict=True)))
+
+
+def tunnelled_in(hours: Iterable[HourCount]) -> tuple[dict[str, int], int]:
+    """Return their packets by kind of tunnel, and their later fragments."""
+    *inside, fragments = added(hour.tunnelled for hour in hours) or (0,)
+    return {kind: n for kind, n in sorted(zip(KINDS, inside, strict=False)) if n}, fragments
 
 
 def tunnel_notice(tunnelled: Mapping[str, int], packets: int, fragments: int = 0) -> str | None:

@@ -18,6 +18,7 @@ from hypersum.matrix.keys import Section
 SECTIONS = (Section.UNADDRESSED, Section.SRC4, Section.SRC6)
 NOTES = 2  # The words that follow a noted key.
 UNTIMED = -1  # The second, and the hour, of packets that come before the file's first timestamp.
+RUN_WORDS = 13 + len(tunnels.KINDS)
 MARK_FIELDS = np.dtype([("rank", "<u4"), ("content", "<u4"), ("number", "<u4"), ("time_us", "<u8")])
 
 
@@ -41,6 +42,7 @@ class HourKeys:
     span: Span
     dropped: int
     merged: int
+    tunnelled: list[int]
 
     @property
     def epoch_hour(self) -> int:
@@ -114,19 +116,18 @@ class Window:
         noted: bool = False,
     ) -> None:
         """A `noted` key has two further words, which `native/walk_notes.h` describes."""
-        # The walk's `Filled`: the keys in each of SECTIONS, the runs, a Position, `noted`, each kind of
-        # tunnel's packets, and the later fragments.
+        # The walk's `Filled`: the keys in each of SECTIONS, the runs, a Position, and `noted`.
         position = [after.latest_s, after.packets, *np.frombuffer(after.identity, "<i8"), after.summed]
-        self.filled = np.array([0, 0, 0, 0, *position, noted, *[0] * len(tunnels.KINDS), 0], np.int64)
+        self.filled = np.array([0, 0, 0, 0, *position, noted], np.int64)
         self.sampler = sampler or Sampler()
         # A run is consecutive packets of one second: that second, its start in each section, Sums, a Span,
-        # and the `dropped` and `merged` of an HourCount.
-        self.runs = np.empty((room, 12), np.int64)
+        # and the `dropped`, `merged` and `tunnelled` of an HourCount.
+        self.runs = np.empty((room, RUN_WORDS), np.int64)
         self._fill_next([np.empty((room, section.words + NOTES * noted), np.uint64) for section in SECTIONS])
 
     def clear(self) -> None:
         """Keep only the latest second, which an untimed packet would take."""
-        self.filled[:4] = self.filled[10:] = 0
+        self.filled[:4] = 0
 
     def _fill_next(self, buffers: list[Words]) -> None:
         self.buffers = buffers
@@ -150,15 +151,6 @@ class Window:
     def position(self) -> Position:
         identity = self.filled[6:8].astype("<i8").tobytes()
         return Position(self.packets, identity, self.latest_s, bool(self.filled[8]))
-
-    @property
-    def tunnelled(self) -> dict[str, int]:
-        return {kind: n for kind, n in zip(tunnels.KINDS, self.filled[10:-1].tolist(), strict=True) if n}
-
-    @property
-    def fragments(self) -> int:
-        """The IP fragments that aren't the first of their packet."""
-        return int(self.filled[-1])
 
     @property
     def seconds(self) -> npt.NDArray[np.int64]:
@@ -193,7 +185,8 @@ class Window:
         if first_s // 3600 == last_s // 3600:
             [span] = _joined(spans, [0])
             total = Sums(*sums.sum(axis=0).tolist())
-            yield HourKeys(index, first_s, last_s, keys, total, span, *remarks.sum(axis=0).tolist())
+            dropped, merged, *tunnelled = remarks.sum(axis=0).tolist()
+            yield HourKeys(index, first_s, last_s, keys, total, span, dropped, merged, tunnelled)
             return
 
         seconds, hours = self.seconds, self.seconds // 3600
@@ -219,7 +212,8 @@ class Window:
         ):
             parts = {section: keys[section][at[rank] : at[rank + 1]] for section, at in bounds.items()}
             parts = {section: part for section, part in parts.items() if len(part)}
-            yield HourKeys(index, first_s, last_s, parts, Sums(*totals[rank]), span, *remarked[rank])
+            total, (dropped, merged, *tunnelled) = Sums(*totals[rank]), remarked[rank]
+            yield HourKeys(index, first_s, last_s, parts, total, span, dropped, merged, tunnelled)
 
 
 def _joined(spans: npt.NDArray[np.int64], starts: list[int]) -> list[Span]:

@@ -11,6 +11,7 @@ from typing import Annotated
 from msgspec import DecodeError, Meta, Raw, Struct, msgpack
 from msgspec.structs import replace
 
+from hypersum.capture import tunnels
 from hypersum.capture.census import WITH_TABLE, HourCount, Kind, PieceCensus
 from hypersum.capture.holes import Holes
 from hypersum.capture.sample import Sample, joined
@@ -138,7 +139,11 @@ class Piece(Struct, frozen=True, array_like=True, gc=False):
         if len(hours) == len(self.census.hours):  # Only those have leaves.
             return self
         leaves = [leaf for leaf in self.all_leaves if leaf.epoch_hour // 24 == number]
-        return replace(self, census=replace(self.census, hours=hours)).with_leaves(leaves)
+        census = replace(self.census, hours=hours)
+        if any(hour.tunnelled for hour in self.census.hours):
+            tunnelled, fragments = tunnels.tunnelled_in(hours)
+            census = replace(census, tunnelled=tunnelled, fragments=fragments)
+        return replace(self, census=census).with_leaves(leaves)
 
 
 class PackedPieces(Struct, frozen=True, array_like=True, gc=False):
@@ -243,22 +248,23 @@ def join_hours(hours: Iterable[HourCount]) -> tuple[HourCount, ...]:
                 before.span and hour.span and before.span.then(hour.span),
                 before.dropped + hour.dropped,
                 before.merged + hour.merged,
-                *_joined_columns(before, hour),
+                tunnelled=tunnels.added((before.tunnelled, hour.tunnelled)),
+                **_joined_columns(before, hour),
             )
         sums[hour.epoch_hour] = hour
     return tuple(hour for _, hour in sorted(sums.items()))
 
 
-def _joined_columns(one: HourCount, other: HourCount) -> tuple[int, ...]:
-    """Return the sums of the last five fields, or nothing unless both have them."""
+def _joined_columns(one: HourCount, other: HourCount) -> dict[str, int]:
+    """Return the sums of the table's five fields, or nothing unless both have them."""
     if not (one.has_prints and other.has_prints):
-        return ()
-    return tuple((getattr(one, name) + getattr(other, name)) % 2**64 for name in _NO_COLUMNS)
+        return {}
+    return {name: (getattr(one, name) + getattr(other, name)) % 2**64 for name in _NO_COLUMNS}
 
 
 def as_of_old(hour: HourCount) -> HourCount:
     """Return it without what a rebuild adds to a receipt of release 0.9.0."""
-    return replace(hour, span=None, dropped=0, merged=0, **_NO_COLUMNS)
+    return replace(hour, span=None, dropped=0, merged=0, tunnelled=(), **_NO_COLUMNS)
 
 
 def agree(recorded: Sequence[HourCount], again: Sequence[HourCount]) -> bool:
@@ -271,7 +277,7 @@ def agree(recorded: Sequence[HourCount], again: Sequence[HourCount]) -> bool:
         new = replace(new, bytes=None, bytes_fingerprint=0) if old.bytes is None else new
         if not (old.has_prints and new.has_prints):
             old, new = replace(old, **_NO_COLUMNS), replace(new, **_NO_COLUMNS)
-        new = replace(new, dropped=old.dropped, merged=old.merged)
+        new = replace(new, dropped=old.dropped, merged=old.merged, tunnelled=old.tunnelled)
         return old == (new if old.span else replace(new, span=None))
 
     return len(recorded) == len(again) and all(map(is_same, recorded, again))

@@ -8,8 +8,10 @@ from msgspec import Struct
 from hypersum.analysis.reader.caveats import gaps_of, overlaps_of
 from hypersum.analysis.reader.receipts import Receipts
 from hypersum.analysis.reader.view import View
+from hypersum.capture.tunnels import tunnelled_in
 from hypersum.periods import HOURS, start_s
 from hypersum.plan.manifest import Manifest
+from hypersum.plan.receipt import Receipt
 
 
 class TapReport(Struct, frozen=True):
@@ -34,16 +36,26 @@ def taps(view: View) -> list[TapReport]:
     return [report for manifest in view.manifests.values() for report in _reports(view, manifest)]
 
 
+def _tunnelled(receipt: Receipt) -> list[tuple[dict[str, int], int]]:
+    """Return parts of its tunnelled packets and fragments. An earlier release kept those only by piece."""
+    segment = receipt.segment
+    if any(hour.tunnelled for hour in (*receipt.hours, *segment.census.hours)):
+        return [tunnelled_in(receipt.hours)]
+    pieces = (
+        segment.counted(at, skip) or segment.pieces[at] for at, skip in segment.added_from(receipt.first)
+    )
+    return [(piece.census.tunnelled, piece.census.fragments) for piece in pieces]
+
+
 def _reports(view: View, manifest: Manifest) -> list[TapReport]:
     midnight, reached_s = start_s(manifest.day), 0
     delays: dict[str, float] = {}
     tunnelled = defaultdict[str, Counter[str]](Counter)
     fragments, mirrored = Counter[str](), Counter[str]()
     for receipt in Receipts(view.source, manifest).included:
-        for index, skip in receipt.segment.added_from(receipt.first):
-            census = (receipt.segment.counted(index, skip) or receipt.segment.pieces[index]).census
-            tunnelled[receipt.tap].update(census.tunnelled)
-            fragments[receipt.tap] += census.fragments
+        for inside, later in _tunnelled(receipt):
+            tunnelled[receipt.tap].update(inside)
+            fragments[receipt.tap] += later
         counts = receipt.hours
         mirrored[receipt.tap] += receipt.packets * receipt.segment.mirror
         for count in counts:
