@@ -104,7 +104,7 @@ These have no file of their own.
 - A publication that a rebuild replaces before its table is added never gets one. The table's steps go on merging while a reader waits.
 - A watcher compresses part of a large plain file again if a node declines to make its parity late.
 - On an otherwise idle process, 2,048 stalled connections without a token allocate up to 720 MiB, of which under half is resident. They give way to requests, but not to the nodes' own work ([limits](limits.md#memory-for-strangers)).
-- A swap of slots that full disks stop halfway keeps a shard's second copy until a capture has gone early. One simulated schedule in nine shows it.
+- A swap of slots that full disks stop halfway keeps a shard's second copy until a capture has gone early. One simulated schedule in nine shows it ([C180](bugs/C180.md)).
 - `delete --dry-run` says "would expire" of a day that the command then refuses, and `delete --wrong` of an empty day doesn't name `archive --withdraw`. No fault run deletes for room or with `--wrong`.
 - A node whose label is damaged waits for `cluster new-disk --used` if its clock is behind the date of its folder's first start or last word ([F14](bugs/F14.md)).
 - An upload of hundreds of days holds up all other offers for 0.1 to 0.2 s at each page of its search.

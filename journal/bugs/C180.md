@@ -11,4 +11,5 @@
   The tester's script then passed in eight runs of eight. It had failed in one of three just before.
 - **What is left:** The first step. A swap can still stall on nearly full disks until room is made or [nodes are added](C203.md), and `health` gives it a time that is too short. The data has its full redundancy meanwhile.
 - **Cost:** The room that a stalled swap holds can cost published captures, as the manual says of a move that has no room.
+- **Tried since:** Undoing a stalled swap by hand, in a simulation, gave its room back, and no capture went. The balancer doesn't do so, since the table doesn't record a swap's earlier order, and undoing one that is mostly done needs the very room that is lacking. `test_a_stalled_swap_gives_its_second_copies_back_before_a_capture_goes` has both cases, and the second is an expected failure.
 - **Test:** `test_room_is_made_though_a_swap_of_slots_has_stalled_half_way`, in `tests/placement/test_room_for_repairs.py`.

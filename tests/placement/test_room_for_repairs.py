@@ -177,6 +177,38 @@ def test_room_is_made_though_a_swap_of_slots_has_stalled_half_way(tmp_path):
     run(scenario, tmp_path)
 
 
+@pytest.mark.parametrize(
+    "is_undone",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="C180: none is undone")
+        ),
+    ],
+)
+def test_a_stalled_swap_gives_its_second_copies_back_before_a_capture_goes(tmp_path, is_undone):
+    async def scenario(site):
+        machines = await stocked(site, "aaaaaa", range(-4, 0), [STRIPED * 3])
+        await asyncio.sleep(60)
+        term = (await site.coordinator()).host.node.election.coordinator.term
+        groups, swap = dict(term.state.groups), {"4": "5", "5": "4"}
+        swapped = {n: replace(g, nodes=tuple(swap.get(x, x) for x in g.nodes)) for n, g in groups.items()}
+        with patch.object(machines[5].host.node.repairer, "_provide", side_effect=DiskFull("not yet")):
+            term.handle(events.SlotsPlanned(swapped, groups, "to even out disks"))
+            await asyncio.sleep(60)
+            for machine in machines:  # Node 4 would be the third with room.
+                fill_to(0.78 if machine.id in "01" else 0.86, [machine])
+            if is_undone:
+                now = dict(term.state.groups)
+                back = {name: replace(now[name], nodes=group.nodes) for name, group in groups.items()}
+                term.handle(events.SlotsPlanned(back, now, "to give room back"))
+            await asyncio.sleep(3)
+        await asyncio.sleep(120)
+        assert not await expired(site)
+
+    run(scenario, tmp_path)
+
+
 @contextmanager
 def unreadable_captures(*machines):
     """Their present copies can't be opened, but new ones can."""
