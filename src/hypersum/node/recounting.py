@@ -214,12 +214,20 @@ class NodePieces:
             job, source=replace(job.source, stored=replace(job.source.stored, stripes=tuple(stripes)))
         )
 
+    async def _hear_of_absences(self, jobs: Sequence[CountStored]) -> None:
+        """The call may have overtaken the heartbeat that names a silent holder, which would then be called."""
+        heard, until_s = self._follower.heartbeat, monotonic() + LOOK_S
+        if any(job.holders_were_absent and self._holders(job.source)[1] for job in jobs):
+            while self._follower.heartbeat is heard and monotonic() < until_s:
+                await asyncio.sleep(LOOK_S / 10)
+
     async def on_count_pieces(self, call: CountPieces) -> list[Counted]:
         """A node that turns slow leaves the rest to its group. One that already was is the last resort.
 
         Probes don't show every stall, so idle neighbours also attempt the last pieces of a node that lags.
         """
         follower, helped = self._follower, dict[int, Counted]()
+        await self._hear_of_absences(call.jobs)
         began_s = monotonic()
         pace_s = 0.0  # From one piece to the next, lately.
 
