@@ -10,20 +10,24 @@ from hypersum.capture.census import ONLY_PACKETS
 from hypersum.control import ready_lists
 from hypersum.control.election import GONE_STALE_S
 from hypersum.control.nodes.heartbeat import SLOW_HEARTBEAT_S
+from hypersum.control.nodes.pulse import SETTLING_S
 from hypersum.control.state.slowness import PROBING_S
 from hypersum.etcd.absence import KNOCK_S
 from hypersum.node.ingest import Ingest
-from hypersum.node.recounting import NodePieces
+from hypersum.node.recounting import LOOK_S, NodePieces
 from hypersum.node.relay import GREETING_S
 from hypersum.node.sending import STALL_S
 from hypersum.node.storage import Storage
 from hypersum.node.team_heartbeats import ECHO_S
 from hypersum.plan import bands
+from hypersum.plan.receipt import Recount
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
+from hypersum.protocol.messages import Heartbeat
 from hypersum.protocol.uploads import OpenUpload
 from hypersum.store.catalog import HEAD
 from hypersum.store.commits import Commits
+from tests.rounds.memory import SteadyLoop
 from tests.simulation.captures import file_of
 from tests.simulation.judge import now_s
 from tests.simulation.loop import DAY, simulate
@@ -214,6 +218,65 @@ def test_a_coordinator_that_commits_goes_only_if_its_machine_is_late_for_all(fau
 
     relieved = set()
     simulate(scenario(), 0)
+
+
+def test_a_load_that_follows_the_coordinator_does_not_depose_each_in_turn():
+    def request(sender, address, *rest):
+        inbox, hang_up = real(sender, address, *rest)
+        if address in {member.address for member in coordinators(cluster)}:
+            inbox.get = partial(get_late, inbox)
+        return inbox, hang_up
+
+    async def get_late(inbox):
+        del inbox.get
+        await asyncio.sleep(0.6)
+        return await inbox.get()
+
+    async def scenario():
+        nonlocal cluster, real
+        cluster = await started(9)
+        [first] = coordinators(cluster).values()
+        for member in cluster.members[:3]:
+            cluster.host(member).node.election.pulse._knock = lambda _: asyncio.sleep(KNOCK_S, True)
+        real, cluster.network.request = cluster.network.request, request
+        await asyncio.sleep(SETTLING_S)
+        [last] = coordinators(cluster).values()
+        assert 0 < last.term.commits.head.term - first.term.commits.head.term <= 3  # One for each standby.
+
+    cluster = real = None
+    simulate(scenario(), 0)
+
+
+def test_a_recount_that_overtakes_the_news_of_a_silent_holder_does_not_call_it():
+    async def read():
+        return chunks.pop() if chunks else b""
+
+    async def scenario():
+        cluster = Cluster([file], "abc" * 12, Settings(), piece_bytes=len(file.data) // 4)
+        await cluster.start_all()
+        [(first, coordinator)] = coordinators(cluster).items()
+        host = cluster.host(first)
+        cluster.judge.sent[file.name].add(file.data)
+        await cluster.on(host, host.node.ingest.upload(file.tap, file.name, read, len(file.data)))
+        segment = cluster.judge.receipts(DAY)[0].segment
+        holder = cluster.members[int(segment.pieces[0].leaves[0].ref.holders[0])]
+        for member in cluster.members[3:]:
+            handlers = cluster.host(member).node.handlers
+            handlers[Heartbeat] = partial(answer_late, handlers[Heartbeat])
+        cluster.host(holder).kill(silent=True)
+        while holder.id not in coordinator.term.follower.quiet:
+            await asyncio.sleep(0.001)
+        began_s = now_s()
+        [piece] = await cluster.on(host, host.node.pieces.count([Recount(segment, 0)], f"{DAY}/1-again"))
+        assert piece.census.end == segment.pieces[0].census.end and now_s() - began_s < LOOK_S
+
+    async def answer_late(answer, beat):
+        await asyncio.sleep(0.1)
+        return await answer(beat)
+
+    file = file_of(0, start_s=0, packets=100)
+    chunks = [file.data]
+    simulate(scenario(), 0, SteadyLoop())
 
 
 def test_a_silent_nodes_leaves_are_made_again_before_their_round_begins_and_only_once():

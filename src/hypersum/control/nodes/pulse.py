@@ -1,12 +1,14 @@
 """A standby's watch on the coordinator's program. In a large cluster, heartbeats are too far apart for that.
 
 A late answer alone shows nothing, since a busy coordinator gives those. It only has the standby look at the
-catalog, and knock at the coordinator's machine. journal/faults-in-a-close.md has the measurements.
+catalog, and knock at the coordinator's machine. journal/faults-at-the-peak.md has the measurements.
 """
 
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from math import inf
+from time import monotonic
 from typing import Any, NoReturn
 
 from hypersum.errors import HypersumError
@@ -17,6 +19,8 @@ from hypersum.work.site import all_of
 
 EVERY_S = 0.25  # Also the time for an answer.
 WORKERS_ASKED = 2  # Besides the other standbys.
+# Until a standby finds another coordinator unfit. If that is late too, the load is the cause, and follows it.
+SETTLING_S = 60.0
 
 
 class FeelPulse(Call[None], frozen=True):
@@ -36,6 +40,7 @@ class Pulse:
         self._follower, self._knock = follower, is_gone
         self._found_unfit = asyncio.Event()
         self._verdicts: dict[str, bool] = {}  # Of the last knock at that one, by its id.
+        self._last_unfit = "", -inf  # A term, and when it was found so.
 
     async def is_gone(self, node: str) -> bool:
         return self._verdicts[node] if node in self._verdicts else await self._knock(node)
@@ -90,6 +95,7 @@ class Pulse:
         self.missed, self._verdicts = term, {node: has_failed}
         # A successor would have more to do than one that is strained, and would begin a rebuild's step again.
         may_go = beat.trusted and not (beat.halted or beat.strained or beat.rebuilding)
+        may_go &= term == self._last_unfit[0] or monotonic() > self._last_unfit[1] + SETTLING_S
         witnesses = self._witnesses(beat) if has_failed and may_go else []
         is_gone, *late = await asyncio.gather(
             self._knock(node), *(self._finds_late(witness, beat.coordinator) for witness in witnesses)
@@ -97,6 +103,7 @@ class Pulse:
         self._verdicts = {node: bool(is_gone)}
         self.unfit = {term: node} if is_gone and True in late and False not in late else {}
         if self.unfit:
+            self._last_unfit = term, monotonic()
             self._found_unfit.set()
 
     def _witnesses(self, beat: Heartbeat) -> list[str]:
