@@ -215,7 +215,7 @@ class NodePieces:
         )
 
     async def _hear_of_absences(self, jobs: Sequence[CountStored]) -> None:
-        """The call may have overtaken the heartbeat that names a silent holder, which would then be called."""
+        """The call may have overtaken the heartbeat that names a silent holder, which it would then ask."""
         heard, until_s = self._follower.heartbeat, monotonic() + LOOK_S
         if any(job.holders_were_absent and self._holders(job.source)[1] for job in jobs):
             while self._follower.heartbeat is heard and monotonic() < until_s:
