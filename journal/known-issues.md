@@ -15,6 +15,7 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | A wrong note | `taps` gives each day all the tunnelled packets and fragments of a piece that passes midnight, if an earlier release counted it | [R1007](bugs/R1007.md) |
 | A wrong note | A copy of several taps' files gives one of them the drops that only it states | [B1203](bugs/B1203.md) |
 | A wrong answer | A file was retracted and that was undone, while another history served that never heard of either. After a restore the file counts if its tap repeated any file of that day there, or if that history's later captures have expired | [N1201](bugs/N1201.md) |
+| A wrong answer | A restore must keep a retracted file whose capture has gone. The day's other retracted files then stay too, and readers are told | [B1207](bugs/B1207.md) |
 | A wrong answer | An archive other than the home serves a wrong day until its next run, and so does the home if `delete --wrong` can't reach it. An archive of release 0.9.0 or earlier lists a tap that was retired after its last day | [delete-says-why](delete-says-why.md) |
 | A missing caveat | One of a tap's watchers has never reached the cluster, or has lost its state folder. An open file is lost within 3 s of its watcher's death | [positive-proof](positive-proof.md) |
 | A missing caveat | A day that has expired or came from an archive learns of no stopped tap from a day before it that comes later. A cluster knows no senders of a day that 0.9.0 published, or that 0.10.0 took back or let expire | [stopped-taps](stopped-taps.md) |
