@@ -35,6 +35,7 @@ The testers, reviewers and developers that it names were language models.
 | [console-digits](console-digits.md) | A table that is too wide stacks its rows and fields fit their text, since a broken or cut number reads as another |
 | [control-majority](control-majority.md) | A majority of control nodes restarts the catalog after 15 s, so an outage that used to wait for an operator ends in 17 to 19 s |
 | [control-plane](control-plane.md) | The coordinator works in short turns and sends only changes, so at 2,000 simulated nodes it no longer stalls for long enough to be replaced |
+| [coordinator-at-full-size](coordinator-at-full-size.md) | Where the coordinator's time goes on 2,000 nodes, and the calls and syncs between a tap's start and its sign-off. No answer waits for a busy holder of the journal. The targets are missed |
 | [coordinator-batches](coordinator-batches.md) | Commits are paced, and a bundle's appends share their blobs, leaves and offer. An append costs the coordinator under half of what it did before those batches. The targets are missed |
 | [coordinator-work](coordinator-work.md) | The coordinator looks only at open days and changed reports, and has a matrix read before its captures go. Workers list and count the settled days, and busy nodes aren't called down |
 | [counting-records](counting-records.md) | Every record of an acknowledged file counts. A whole file is turned away only on exact proof that it is a copy or a merge |

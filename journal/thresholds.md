@@ -29,7 +29,7 @@ The [glossary](../docs/architecture.md#glossary) has the words.
 | 2 s of a background round | A publication waits for that round, and no longer cancels it | `control/rounds/scheduler.py` |
 | 0.7 s, and three times the usual for its size | A blob's fetch is asked of another copy too, or the shard is made from the others | `node/fetching.py` |
 | At least 0.7 s, or 0.35 s for an addition that somebody awaits | A slow task gets a second attempt | `plan/schedule.py` |
-| At least 1 s, or 0.25 s for a small blob in a close | A stalled copy is made on a spare too | `node/sending.py` |
+| At least 1 s. In a close and for the journal, 0.25 s for a small blob, and 0.12 s for a last copy | A stalled copy is made on a spare too | `node/sending.py` |
 | 8 s of silence from every holder of a tile | The round adds the day up again from its leaves | `plan/schedule.py` |
 | 1.5 s of silence from a leaf's holder that is quiet | Its leaves are counted again, though a large or background round first tries for 20 s, or until it is down. If that fails, a round that has run for 3 s waits the same 8 s for it | `work/band.py`, `plan/schedule.py` |
 | 30 s with no answer from any node | A command gives up | `client/requester.py` |
