@@ -2,7 +2,8 @@
 
 import asyncio
 import threading
-from collections import Counter
+import time
+from collections import Counter, defaultdict
 from concurrent.futures import Future
 from contextlib import nullcontext
 from itertools import count
@@ -18,10 +19,12 @@ from hypersum.analysis.jobs.scan import Recipe, Scan
 from hypersum.analysis.jobs.scanning import Scans
 from hypersum.analysis.query.stats import stats
 from hypersum.analysis.reader.sites import Here
+from hypersum.client import reader
 from hypersum.matrix.keys import Section
 from hypersum.matrix.tile import encode
 from hypersum.plan import records
 from hypersum.plan.stored import Ref
+from hypersum.protocol.jobs import JOBS_PER_CORE
 from hypersum.server import jobs
 from tests.analysis.stores import ipv4_cells
 from tests.support.analysis.fleet import DAY, SCANNER, Fleet, opened
@@ -41,7 +44,8 @@ def test_a_job_beside_another_reader_s_waits_for_as_long_as_the_cluster_stands_b
         if not job:
             return release.wait(60)
         try:
-            return getattr(site, wait)()
+            with site.turn("core"):
+                return getattr(site, wait)()
         finally:
             ended.release()
 
@@ -75,11 +79,11 @@ def test_a_job_beside_another_reader_s_waits_for_as_long_as_the_cluster_stands_b
 
 
 @pytest.mark.parametrize(
-    ("work_s", "round_s", "turn_s", "ends_s"),
-    [(0.5, 0, 0, 0.5), (0.5, 3, 0, 3.5), (0.5, 0, 3, 3.5), (1.5, 0, 0, 15)],
+    ("work_s", "round_s", "turn_s", "equal_s", "ends_s"),
+    [(0.5, 0, 0, 0, 0.5), (0.5, 3, 0, 0, 3.5), (0.5, 0, 3, 0, 3.5), (0.5, 0, 0, 3, 3.5), (1.5, 0, 0, 0, 15)],
 )
 def test_beside_another_reader_a_quick_job_waits_only_for_the_round(
-    monkeypatch, work_s, round_s, turn_s, ends_s
+    monkeypatch, work_s, round_s, turn_s, equal_s, ends_s
 ):
     """The cluster stands back for 15 s, as it does again and again beside ordinary uploads."""
     clock, release = SimpleNamespace(now_s=0), threading.Event()
@@ -91,6 +95,7 @@ def test_beside_another_reader_a_quick_job_waits_only_for_the_round(
     def run(job, site):
         if not job:
             return release.wait(60)
+        spend(equal_s)  # For an equal job's answer, which turns out not to be kept.
         with site.turn("lead"):
             site.stand_back()
             spend(work_s)
@@ -113,6 +118,59 @@ def test_beside_another_reader_a_quick_job_waits_only_for_the_round(
     monkeypatch.setattr(jobs, "sleep", spend)
     asyncio.run(scenario())
     assert clock.now_s == pytest.approx(ends_s, abs=1.5 * jobs.LOOK_S)
+
+
+def test_scans_that_stand_still_hand_their_core_to_a_quick_one_and_then_stand_still_again(monkeypatch):
+    stood, scans = defaultdict(threading.Event), []
+    monkeypatch.setattr(jobs, "sleep", lambda _: (stood[threading.get_ident()].set(), time.sleep(0.001)))
+
+    def run(job, site):
+        for _ in range(1 if job == b"quick" else 1000):
+            with site.turn("core"):
+                site.stand_back()
+                scans.append(job)
+
+    async def until_all_stand():
+        stood.clear()
+        while len(stood) < JOBS_PER_CORE:
+            await asyncio.sleep(0.001)
+
+    async def scenario():
+        runner = jobs.Jobs(node := node_with(run))
+        node.storage.follower.stands_back = True
+        steady = asyncio.gather(*(runner.run(OTHER, b"steady", True) for _ in range(JOBS_PER_CORE)))
+        try:
+            async with asyncio.timeout(60):
+                await until_all_stand()
+                await runner.run(QUERY, b"quick")
+                await until_all_stand()
+            assert b"quick" in scans and not steady.done()
+        finally:
+            node.storage.follower.stands_back = False
+            await steady
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize(
+    ("takes_s", "first_steady"), [([6, 0.1, 0.1, 0.1], None), ([0.4] * 12, 8), ([5] * 6, 4)]
+)
+def test_a_reader_is_steady_by_its_asking_and_not_by_one_long_wait(monkeypatch, takes_s, first_steady):
+    clock, paths = SimpleNamespace(now_s=100), []
+    monkeypatch.setattr(reader, "monotonic", lambda: clock.now_s)
+    monkeypatch.setattr(reader.Requester, "__init__", lambda *_, **__: None)
+    monkeypatch.setattr(
+        reader, "Race", lambda _, ask, __: SimpleNamespace(run=lambda *_, **__: ask("a", print))
+    )
+
+    def post(*_):
+        clock.now_s += takes_s[len(paths) - 1]
+
+    client = reader.Reader("")
+    vars(client).update(_asker=lambda path, *_: paths.append(path) or post, _suspects=None, _patience_s=0)
+    for _ in takes_s:
+        client.run_job(QUERY, b"", bool)
+    assert next((at for at, path in enumerate(paths) if path.endswith("?steady")), None) == first_steady
 
 
 @pytest.mark.parametrize("why", ["steady", "crowded", "neither"])

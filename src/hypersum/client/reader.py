@@ -134,6 +134,9 @@ class Reader(Requester):
 
         def ask(address: str, signal: Callable[[Sign], None]) -> T:
             reply = post(address, signal)
+            # A long wait for one answer, as during a close, counts only as long as a gap.
+            silent_s = monotonic() - max(self._answered_s, self._asking_since_s)
+            self._asking_since_s += max(0, silent_s - STEADY_GAP_S)
             self._answered_s = monotonic()
             return on_reply(reply)
 

@@ -101,7 +101,8 @@ class _Site:
         self._loop = asyncio.get_running_loop()
         self._prefix = f"{SCRATCH}/0-{query}.{PARTIAL}-"  # A node deletes partials when it starts.
         self._turn_ends_s, self._is_steady = 0.0, is_steady
-        self._quick_until_s = monotonic() + QUICK_S
+        self._quick_until_s = inf  # Until it begins, it may be waiting for an equal job.
+        self._has_core = self._needs_core = False  # It needs one only if it doesn't give way itself.
         self._room_bytes: int | None = None
         self._found: dict[str, int] = {}  # The scratch that was there when the room was reckoned.
         self.resting = AsyncExitStack()
@@ -152,10 +153,22 @@ class _Site:
 
     @contextmanager
     def turn(self, queue: Queue) -> Iterator[None]:
-        asked_s = monotonic()
+        asked_s, self._needs_core = monotonic(), queue == "core" and not self._gives_way
         with self._jobs.queues[queue].taken(self.query, self._require_reader):
+            self._needs_core, self._has_core = False, queue == "core"
             self._quick_until_s += monotonic() - asked_s
-            yield
+            self._begin()
+            try:
+                yield
+            finally:
+                self._has_core = False
+
+    def _begin(self) -> None:
+        self._quick_until_s = min(self._quick_until_s, monotonic() + QUICK_S)
+
+    @property
+    def _is_in_the_way(self) -> bool:
+        return self._has_core and any(site._needs_core for site in [*self._jobs.sites])
 
     @property
     def _gives_way(self) -> bool:
@@ -168,7 +181,9 @@ class _Site:
     def stand_back(self) -> None:
         """The coordinator's credit limits the wait: see `node/standing_back.py`."""
         follower = self._storage.follower
-        while self._jobs.is_closing() or (follower.stands_back and self._gives_way):
+        while self._jobs.is_closing() or (
+            follower.stands_back and self._gives_way and not self._is_in_the_way
+        ):
             self._require_reader()
             stood_s = monotonic()
             sleep(LOOK_S)
@@ -310,6 +325,7 @@ class _Site:
                 return result_of(job, b"".join([chunk async for chunk in reply]))
 
         self._require_reader()
+        self._begin()
         follower = self._storage.follower
         self._started.add(future := asyncio.run_coroutine_threadsafe(post(job.encoded()), self._loop))
         future.add_done_callback(self._started.discard)
