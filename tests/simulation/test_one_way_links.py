@@ -7,16 +7,19 @@ from unittest.mock import patch
 import pytest
 
 from hypersum.client import health
+from hypersum.control.rounds import leads
+from hypersum.control.rounds.runner import Runner
 from hypersum.errors import HypersumError
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.node.relay import ask_each
 from hypersum.node.slices import Slices
+from hypersum.node.transport import peer_route
 from hypersum.plan.bands import TEAM
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api, uploads
-from hypersum.protocol.messages import ListFolders
+from hypersum.protocol.messages import Lead, ListFolders
 from hypersum.store.whole import WholeCatalog
-from tests.simulation.captures import draw_files
+from tests.simulation.captures import draw_files, file_of
 from tests.simulation.loop import DAY, simulate
 from tests.support.cluster.readers import random_tile
 from tests.support.simulation.links import coordinators, links, started, until
@@ -218,3 +221,40 @@ def test_leaves_are_read_through_their_holders_relay_if_only_that_and_the_coordi
         assert await cluster.host(reader).process.spawn(read()) == [data] * count
 
     simulate(scenario(), 0)
+
+
+def test_a_day_is_published_though_the_coordinator_cannot_call_the_first_nodes_of_its_team():
+    lead, teams = Runner.lead, []
+
+    def noting(runner, band):
+        teams.append([worker.id for worker in band.team])
+        return lead(runner, band)
+
+    async def scenario():
+        cluster = await started(TEAM + 5, files := [file_of(n, start_s=0, packets=10) for n in range(3)])
+        [(first, coordinator)], by_id = coordinators(cluster).items(), {m.id: m for m in cluster.members}
+
+        async def published(file):
+            await cluster.send(file)
+            await asyncio.wait_for(cluster.publish(api.Publish, DAY), 120)
+
+        await published(files[0])
+        far = [by_id[node] for node in teams[-1] if node != first.id][: leads.TRIES + 1]
+        assert [member.id for member in far[: leads.TRIES]] == teams[-1][: leads.TRIES]
+        await cluster.send(files[1])
+        cluster.dropped = links([first], far) | links(far, [first])
+        await published(files[1])
+        asked, filtered = set(), cluster.network.request
+
+        def watched(sender, address, method, route, *rest):
+            asked.update([address] * (route == peer_route(Lead)))
+            return filtered(sender, address, method, route, *rest)
+
+        cluster.network.request = watched
+        await published(files[2])
+        assert asked and not asked & {member.address for member in far}
+        assert coordinators(cluster) == {first: coordinator} and not coordinator.state.down
+        assert cluster.judge.day(DAY).published == 3 and not cluster.judge.broken
+
+    with patch.object(Runner, "lead", noting):
+        simulate(scenario(), 0)

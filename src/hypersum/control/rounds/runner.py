@@ -17,6 +17,7 @@ from hypersum.control.audit.copy_check import are_in_place, require_roots, requi
 from hypersum.control.rounds.backlog import Backlog
 from hypersum.control.rounds.compactor import Compactor
 from hypersum.control.rounds.head_start import HeadStart
+from hypersum.control.rounds.leads import leads
 from hypersum.control.rounds.leaf_trust import LeafTrust
 from hypersum.control.rounds.priority import Need, step_of
 from hypersum.control.rounds.rebuild_steps import Drafts, Steps
@@ -56,7 +57,6 @@ from hypersum.work.site import all_of
 log = logging.getLogger(__name__)
 
 TRIES_AT_ONCE = 4  # After a band fails. Each keeps the pieces that were counted again.
-LEAD_TRIES = 4
 CACHED_DAYS = 4
 OPENINGS_KEPT = 8  # Of the last rounds.
 SHOWN_S = 2.0  # Copies that were shown beside a round needn't be shown again, if it ends this soon.
@@ -504,18 +504,13 @@ class Runner:
         return is_background, self.lead
 
     async def lead(self, band: Band) -> BandResult:
-        """Have a node of the band's team drive it."""
-        state = self._state
+        """Have a node drive the band's team."""
         # One band to a turn of the loop: encoding a full day's all at once would hold up the commits
         # for so long that another coordinator would take over.
         async with self._turn:
             await asyncio.sleep(0)
-        leads = (
-            state.members[worker.id].endpoint
-            for worker in sorted(band.team[:LEAD_TRIES], key=lambda worker: state.is_asked_last(worker.id))
-            if worker.id not in state.down
-        )
         # A lead that is alive gives slow tasks second attempts itself, so only its silence replaces it.
-        call = Lead(records.pack(band), is_short=not band.is_long)
-        attempts = (partial(self._term.follower.peers.call, endpoint, call) for endpoint in leads)
+        call, peers = Lead(records.pack(band), is_short=not band.is_long), self._term.follower.peers
+        asked = leads(band.team, self._state, peers.failing_since_s)
+        attempts = (partial(peers.call, member.endpoint, call) for member in asked)
         return records.unpack(await first_answer(attempts, patience_s=None), BandResult)
