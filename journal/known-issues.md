@@ -63,7 +63,6 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | A needless halt | In a cluster that can serve without workers, such as one of three nodes, a lagging control node and one with an old disk can restart without the third, so that a restore is needed. After a power cut, a restore can ask for `--without` though every disk is sound | [J4](bugs/J4.md), [J26](bugs/J26.md) |
 | A needless note or gap | A writer is further out of order across a rotation than within either file. A followed file that is replayed goes on after an empty hour | [file-spans](file-spans.md) |
 | A false alarm | A sound node was once reported on a busy machine | [K3](bugs/K3.md) |
-| A false alarm | A node that is being stopped logs a traceback for a request that it has cancelled. It was seen once, and has no test | [fault-runs](fault-runs.md#the-recorded-check-of-release-090) |
 | A crash | A simulation once crashed in a library. That could not be repeated, so it has no test | [J25](bugs/J25.md) |
 | Slowness | A whole file of an unlisted tap is looked up against every tap of its time, which costs the coordinator tens of milliseconds beside 300 such taps | [counting-records](counting-records.md#how-the-guard-works) |
 | Slowness | The coordinator is nearly saturated at 2,000 simulated nodes | [J19](bugs/J19.md) |

@@ -5,10 +5,11 @@ import random
 import ssl
 import time
 from contextlib import asynccontextmanager
+from unittest.mock import Mock
 
 import pytest
 import uvloop
-from aiohttp import web
+from aiohttp import StreamReader, web
 from xxhash import xxh3_128_digest, xxh3_128_hexdigest
 
 from hypersum.errors import Corrupt, Unavailable
@@ -125,3 +126,16 @@ def test_a_copy_is_kept_and_loaded_whole_wherever_its_trailer_falls(tmp_path, ex
     with pytest.raises(Corrupt):
         blobs.load(name, checksum, len(data))
     assert (blobs.inventory("captures"), blobs.damaged) == ({}, 1)
+
+
+def test_a_body_that_ends_after_a_stopping_server_has_cancelled_it_raises_nothing():
+    async def scenario():
+        content = StreamReader(Mock(), BLOCK_BYTES, loop=asyncio.get_running_loop())
+        body = bodies._Body(Mock(content=content), transport := Mock(), BLOCK_BYTES)
+        content.set_exception(asyncio.CancelledError())  # As aiohttp's shutdown does.
+        body.get_buffer(0)[:] = DATA[:BLOCK_BYTES]
+        body.buffer_updated(BLOCK_BYTES)
+        assert await body.next_block() == DATA[:BLOCK_BYTES]
+        transport.set_protocol.assert_called_with(transport.get_protocol())
+
+    uvloop.run(scenario())

@@ -88,6 +88,8 @@ class _Body(asyncio.BufferedProtocol):
             self._has_connection = False
             self._transport.set_protocol(self._http)
             self._transport.resume_reading()
+            if self._content.exception():  # The server is stopping, and its parser takes no more.
+                return
             for left in range(self._unparsed_from - self._left, 0, -len(_FILLER)):
                 self._http.data_received(_FILLER[:left])
                 self._content.read_nowait()
