@@ -15,6 +15,7 @@ from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import islice
+from math import inf
 from time import monotonic
 from typing import Any, TypeVar
 
@@ -147,6 +148,11 @@ class Peers:
                         line.deadline.reschedule(0)
         finally:
             await self._session.close()
+
+    def silence_s(self, address: str) -> float:
+        """Return for how long a node has said nothing on the hasty calls to it, if there are any."""
+        heard = (line.heard_s for line in self._lines if line.hasty and line.address == address)
+        return monotonic() - max(heard, default=inf)
 
     def give_up_hasty_calls(self, address: str) -> None:
         for line in self._lines:
@@ -285,14 +291,24 @@ async def respond(
         )
 
 
-async def first_answer(attempts: Iterable[Callable[[], Awaitable[T]]], patience_s: float | None) -> T:
-    return (await first_answers(attempts, 1, patience_s))[0]
+async def first_answer(
+    attempts: Iterable[Callable[[], Awaitable[T]]],
+    patience_s: float | None,
+    is_late: Callable[[], bool] | None = None,
+) -> T:
+    return (await first_answers(attempts, 1, patience_s, is_late))[0]
 
 
 async def first_answers(
-    attempts: Iterable[Callable[[], Awaitable[T]]], count: int, patience_s: float | None
+    attempts: Iterable[Callable[[], Awaitable[T]]],
+    count: int,
+    patience_s: float | None,
+    is_late: Callable[[], bool] | None = None,
 ) -> list[T]:
-    """Return so many successes. Another attempt starts when one fails, or none has ended for `patience_s`."""
+    """Return so many successes. Another attempt starts when one fails, or none has ended for `patience_s`.
+
+    Given `is_late`, it starts beside others only if that says so, which is asked after each such wait.
+    """
     waiting, running, answers = iter(attempts), set[asyncio.Future[T]](), list[T]()
     failure: HypersumError | None = None
     owed = count
@@ -314,6 +330,8 @@ async def first_answers(
                 is_worse = not isinstance(failure, Unavailable) or isinstance(error, DiskFull)
                 failure = error if is_worse else failure
             owed = len(errors) if done else 1
+            if is_late and running:
+                owed = not done and is_late()
         return answers[:count]
     finally:
         for future in running:

@@ -17,7 +17,7 @@ from hypersum.control.audit.copy_check import are_in_place, require_roots, requi
 from hypersum.control.rounds.backlog import Backlog
 from hypersum.control.rounds.compactor import Compactor
 from hypersum.control.rounds.head_start import HeadStart
-from hypersum.control.rounds.leads import leads
+from hypersum.control.rounds.leading import Leading
 from hypersum.control.rounds.leaf_trust import LeafTrust
 from hypersum.control.rounds.priority import Need, step_of
 from hypersum.control.rounds.rebuild_steps import Drafts, Steps
@@ -31,9 +31,8 @@ from hypersum.errors import Corrupt, DiskFull, InvariantError, NotFound, Unavail
 from hypersum.node.own_sums import OwnSums
 from hypersum.node.showing import Unreadable
 from hypersum.node.small_rounds import SmallRound
-from hypersum.node.transport import first_answer
 from hypersum.periods import WHOLE_DAY
-from hypersum.plan import records, stopped_taps, table
+from hypersum.plan import stopped_taps, table
 from hypersum.plan.bands import Band, Worker
 from hypersum.plan.compaction import Compaction
 from hypersum.plan.day import Day, Snapshot
@@ -43,7 +42,7 @@ from hypersum.plan.receipt import Receipt
 from hypersum.plan.schedule import InputLost
 from hypersum.plan.snapshot import BandResult
 from hypersum.plan.stored import Piece, Ref
-from hypersum.protocol.messages import FindStandIns, Lead
+from hypersum.protocol.messages import FindStandIns
 from hypersum.store.blob_names import owner_of
 from hypersum.store.index import DayIndex
 from hypersum.store.waiting import wait_at_most
@@ -135,7 +134,7 @@ class Runner:
         self.head_start = HeadStart(term, pieces)
         self.is_lost: Callable[[str, Receipt], bool] = lambda *_: False  # Of a day, by the audits.
         self.is_matrix_lost: Callable[[str], bool] = lambda _: False  # By audits since a node came or went.
-        self._turn, self._steps = asyncio.Lock(), Steps(index)
+        self._leading, self._steps = Leading(term), Steps(index)
         self._contents: dict[str, tuple[Part, Contents]] = {}
         self.openings = deque[Opening](maxlen=OPENINGS_KEPT)  # Their readers then wait for no holder.
         self._stand_ins: dict[str, StandIns] = {}  # By round.
@@ -505,12 +504,4 @@ class Runner:
 
     async def lead(self, band: Band) -> BandResult:
         """Have a node drive the band's team."""
-        # One band to a turn of the loop: encoding a full day's all at once would hold up the commits
-        # for so long that another coordinator would take over.
-        async with self._turn:
-            await asyncio.sleep(0)
-        # A lead that is alive gives slow tasks second attempts itself, so only its silence replaces it.
-        call, peers = Lead(records.pack(band), is_short=not band.is_long), self._term.follower.peers
-        asked = leads(band.team, self._state, peers.failing_since_s)
-        attempts = (partial(peers.call, member.endpoint, call) for member in asked)
-        return records.unpack(await first_answer(attempts, patience_s=None), BandResult)
+        return await self._leading.lead(band)
