@@ -25,11 +25,11 @@ TASKS_PER_CORE = 4  # Some compute while others wait, and those that start toget
 PINNED_SHARE, KEPT_SHARE = 1 / 2, 1 / 256
 SLIGHT_SHARE = 1 / 8  # So those of all hours start together, and share their calls to each holder.
 PLACE_WEIGHT = 2**22  # Additions that start together are all in memory, where so much takes about 50 MB.
-SLOW_S = 0.35  # No attempt is slow before this, or twice this unless it only adds to tiles,
+SLOW_S = 0.35  # No attempt is slow before this, or twice this unless its level adds to tiles,
 SLOW_FACTOR = 3  # nor before this many times the median of its level,
 SLOW_S_EACH = 6e-7  # nor before this for each unit of its weight, unless its worker is down.
 # A pinned task that writes tiles gets longer, since what another worker makes lies in the wrong place for
-# later rounds. One that adds to tiles leaves them with their owner, whose index soon catches up.
+# later rounds. That is borne for the few that are written beside a close's additions.
 PINNED_SLOWNESS = 2.8  # Times SLOW_S.
 # A close's last tasks get this share of their limit, once so many others have ended for each of them.
 LAST_SLOWNESS, LAST_SHARE = 2 / 3, 3
@@ -93,6 +93,7 @@ class Schedule:
         self._running: dict[int, list[Attempt]] = defaultdict(list)
         self._took_s: dict[int, list[float]] = defaultdict(list)
         self._unfinished: Counter[int] = Counter()  # Tasks, by level.
+        self._adding: set[int] = set()  # The levels in which some tasks only add to tiles.
         self._failures: Counter[int] = Counter()
         self._progressed_s: dict[str, float] = {}
         self._rests_until_s: dict[str, float] = {}
@@ -135,6 +136,7 @@ class Schedule:
             load[worker] += (task.stretch.weight + 1) / self._cores[worker]
             self.tasks[task.id] = task
             self._unfinished[task.level] += 1
+            self._adding.update([task.level] if task.kept else ())
             self._queues[worker].append(task)
         for worker, queue in self._queues.items():
             kept = [task for task in queue if task.kept]
@@ -158,11 +160,19 @@ class Schedule:
                     started.append(self._begin(task, worker, now_s))
         seconds = dict[frozenset[str], str]()  # Slight tasks that were together stay together.
         seats = defaultdict[tuple[str, frozenset[str]], list[Task]](list)
-        for task in self._slow(now_s):
+        slow = self._slow(now_s)
+        behind = self._behind(now_s) if slow else set()
+        for task in slow:
             busy = frozenset(attempt.worker for attempt in self._running[task.id])
+            # A worker that is late itself may have stalled with it, and on a crowded team all are late.
+            able = (
+                usable
+                if busy.issubset(down) and behind.issuperset(usable)
+                else [w for w in usable if w not in behind]
+            )
             if task.seat:
                 seats[task.seat, busy].append(task)
-            elif idle := [w for w in usable if self._free[w] > 0 and w not in busy and self._may(w, task)]:
+            elif idle := [w for w in able if self._free[w] > 0 and w not in busy and self._may(w, task)]:
                 near = [w for w in idle if w in task.near or (task.is_slight and w == seconds.get(busy))]
                 seconds[busy] = max(near or idle, key=self._free.__getitem__)
                 started.append(self._begin(task, seconds[busy], now_s))
@@ -295,7 +305,7 @@ class Schedule:
         if not took or len(took) < self._unfinished[task.level]:  # The quickest say little of the rest.
             usual_s = max(usual_s, 4 * SLOW_S)
         limit_s = max(usual_s, SLOW_S_EACH * max(task.stretch.weight, self._shares.get(task.id, 0)))
-        if (task.kept or task.has_inputs_near) and self._patience == 1:
+        if (task.level in self._adding or task.has_inputs_near) and self._patience == 1:
             is_last = took and len(took) >= LAST_SHARE * self._unfinished[task.level]
             return max(limit_s * (LAST_SLOWNESS if is_last else 1), SLOW_S)
         if task.pinned:
@@ -306,6 +316,11 @@ class Schedule:
         limit_s = self._limit_s(attempts[0].task)
         absent = all(attempt.worker in self._down for attempt in attempts)
         return now_s - attempts[-1].started_s > (SLOW_S if absent else len(attempts) * limit_s)
+
+    def _behind(self, now_s: float) -> set[str]:
+        """Return the workers with an attempt that is past its limit, even one that has been overtaken."""
+        running = (attempt for attempts in self._running.values() for attempt in attempts)
+        return {one.worker for one in running if now_s - one.started_s > self._limit_s(one.task)}
 
     def _slow(self, now_s: float) -> list[Task]:
         if now_s < self._looked_s + LOOK_S:

@@ -1,7 +1,12 @@
-"""Time as a table's step counts it, which leaves out the time that the step stands still."""
+"""Time as a round or a table's step counts it, which leaves out the time that the step stands still.
+
+It also leaves out this process's own stalls. Replies lie unread meanwhile, and every attempt would seem slow.
+"""
 
 import asyncio
 from collections.abc import Callable
+
+LONGEST_S = 0.2  # That can pass between two readings.
 
 
 class Stopwatch:
@@ -13,5 +18,5 @@ class Stopwatch:
 
     def __call__(self) -> float:
         passed_s, self._read_s = (now_s := self._clock()) - self._read_s, now_s
-        self._stopped_s += passed_s * self._is_stopped()
+        self._stopped_s += passed_s if self._is_stopped() else max(0, passed_s - LONGEST_S)
         return now_s - self._stopped_s
