@@ -10,7 +10,7 @@ from hypersum.matrix.keys import FIRST
 from hypersum.node import pushing
 from hypersum.work.adding import perform_together
 from hypersum.work.band import lead
-from tests.rounds.test_pushing import Cluster
+from tests.rounds.pushes import Cluster
 
 
 @pytest.fixture
@@ -66,3 +66,22 @@ def test_a_partial_that_was_asked_for_too_soon_is_not_made_again(cluster, monkey
     orders = close_with(cluster, monkeypatch, late, with_late_reply)
     partials = [(order.lo, order.hi, order.inputs) for order in orders if not order.final]
     assert len(partials) == len(set(partials)) and any(order.held for order in orders)
+
+
+def test_the_orders_that_wait_for_an_overtaken_gatherer_never_run(cluster, monkeypatch):
+    """It ends just after its second attempt, while the owners are still at the new orders."""
+
+    async def late_once(send):
+        late.append(send)
+        await asyncio.sleep(1.55 * (len(late) == 1))
+        return await send()
+
+    async def noted(send):
+        results = await send()
+        added.extend(tile for order in send.args[1] for tile in order.old if not results[0].lost)
+        return await asyncio.sleep(0.3, results)
+
+    late, added = [], []
+    monkeypatch.setattr(pushing, "WAIT_S", 10)
+    close_with(cluster, monkeypatch, late_once, noted)
+    assert added and len(added) == len(set(added))

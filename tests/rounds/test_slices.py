@@ -36,7 +36,11 @@ def read_all(refs, way=None):
         return await asyncio.gather(*(slices.read(ref, b"<", b">") for ref in refs), return_exceptions=True)
 
     storage = SimpleNamespace(
-        read_local=read_local, slice=read_alone, sources=lambda _: [storage], endpoint=""
+        read_local=read_local,
+        slice=read_alone,
+        sources=lambda _: [storage],
+        endpoint="",
+        patience_s=lambda _: None,
     )
     storage.follower = SimpleNamespace(peers=SimpleNamespace(call=call), layout=Layout((), ()))
     slices = Slices(storage)

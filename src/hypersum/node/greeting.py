@@ -16,7 +16,7 @@ from time import monotonic
 from hypersum.errors import HypersumError
 from hypersum.node.pushing import Pushing
 from hypersum.node.storage import Storage
-from hypersum.plan.bands import GATHERERS
+from hypersum.plan.bands import GATHERERS, twin_of
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import HasBlobs
 from hypersum.work.site import all_of
@@ -46,6 +46,7 @@ class Greeter:
             if any(member.id == me.id for member in team):
                 calls.update(gatherers := team[-GATHERERS:])
                 calls.update([*team, *team, *gatherers] if lead.id == me.id else ())
+                calls.update(gatherers if lead.id == me.id and twin_of(team[-1], team) is not None else ())
         return calls | Counter(self._storage.usual_holders(day))
 
     def due(self) -> dict[Member, int]:

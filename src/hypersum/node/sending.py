@@ -118,7 +118,8 @@ class Copier:
                     attempt.replaced |= len(running) == 1 and monotonic() >= last_s
                     if attempt.replaced or monotonic() > lags_s:
                         self._lagged_s[attempt.target.id] = monotonic()
-                for slot in list(unused):
+                stalled = {attempt.target.machine for attempt in running.values() if attempt.replaced}
+                for slot in sorted(unused, key=lambda slot: slots[slot].machine in stalled):
                     if len(expected()) < count and fits(slot, expected()):
                         target = unused.pop(slot)
                         attempt = _Attempt(target, monotonic(), slot, self._peers.doubts(target.address))

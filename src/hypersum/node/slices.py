@@ -8,7 +8,7 @@ from functools import partial
 from typing import TypeVar
 
 from hypersum.errors import Corrupt, NotFound, Unavailable
-from hypersum.node.storage import SLOW_READ_S, Storage
+from hypersum.node.storage import Storage
 from hypersum.node.transport import first_answer, peer_route
 from hypersum.plan import records
 from hypersum.plan.stored import Ref
@@ -80,7 +80,9 @@ class Slices:
                 with suppress(NotFound, Corrupt):  # Single reads then find which it is.
                     async with self._turns[ref.holders]:
                         attempts = (partial(ask, member.endpoint) for member in storage.sources(ref))
-                        direct = first_answer(attempts, SLOW_READ_S)
+                        direct = first_answer(
+                            attempts, storage.patience_s(sum(one.ref.size for one in reads))
+                        )
                         found = dict(zip(reads, await self._or_relayed(ref, call, direct), strict=True))
         except Unavailable as error:
             found = Unavailable(str(error))

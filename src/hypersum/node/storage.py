@@ -38,6 +38,7 @@ from hypersum.store.room import Purpose, volume_of
 
 T = TypeVar("T")
 SLOW_READ_S = 0.7
+HURRIED_READ_S, MODEST_BYTES_PER_S = 0.1, 20e6  # In a close, it is the first and the bytes at that rate.
 MAX_READ_BYTES = 2**28
 STRETCH_BYTES = 2**24  # A longer read is asked for in several calls.
 MAX_OFFSET = 2**61
@@ -107,7 +108,7 @@ class Storage:
         self.precedence = Precedence()
         self._ranked: dict[str, tuple[Layout, list[str]]] = {}  # By folder.
         self.copier, self.fetcher = (
-            Copier(follower.peers, lambda: self.precedence.is_held or follower.stands_back),
+            Copier(follower.peers, self.is_hurried),
             Fetcher(blobs, follower),
         )
         self._computing, self._computations = asyncio.Semaphore(follower.me.cores), 0
@@ -251,10 +252,19 @@ class Storage:
         likely = sorted(members[:count], key=lambda m: (m.id in quiet, m.id != me, random.random()))
         return sorted([*likely, *members[count:]], key=lambda member: member.id in down)
 
+    def patience_s(self, size: int) -> float:
+        """Return when a read of up to so many bytes asks another holder too."""
+        return (
+            min(SLOW_READ_S, HURRIED_READ_S + size / MODEST_BYTES_PER_S) if self.is_hurried() else SLOW_READ_S
+        )
+
+    def is_hurried(self) -> bool:
+        return self.precedence.is_held or self.follower.stands_back
+
     async def slice(self, ref: Ref, lo: bytes, hi: bytes) -> bytes:
         call, peers = Read(ref, (lo, hi)), self.follower.peers
         return await first_answer(
-            (partial(peers.call, m.endpoint, call) for m in self.sources(ref)), SLOW_READ_S
+            (partial(peers.call, m.endpoint, call) for m in self.sources(ref)), self.patience_s(ref.size)
         )
 
     async def part(self, part: Part) -> bytes:
@@ -263,7 +273,9 @@ class Storage:
                 part, await read_stretch(partial(self.follower.peers.call, member.endpoint), part.ref)
             )
 
-        return await first_answer((partial(read, member) for member in self.sources(part.ref)), SLOW_READ_S)
+        return await first_answer(
+            (partial(read, member) for member in self.sources(part.ref)), self.patience_s(part.ref.size)
+        )
 
     async def fetch(self, blob: str, size: int, nodes: Sequence[str], purpose: Purpose) -> None:
         """Copy a whole blob to this disk, from any of the nodes that has it sound."""

@@ -199,6 +199,16 @@ def seat_of(origin: int, team: Sequence[T], gatherers: int) -> T:
     return (last := team[-gatherers:])[origin * len(last) // 256]
 
 
+def twin_of(gatherer: T, team: Sequence[T]) -> T | None:
+    """Return who also adds its slices, so that nobody waits for one node. In a small team all are busy."""
+    last = team[-GATHERERS:]
+    return (
+        last[(last.index(gatherer) + 1) % len(last)]
+        if 1 < len(last) < len(team) and gatherer in last
+        else None
+    )
+
+
 class Plan:
     """Of adding `leaves` to the `old` periods. `workers` come in the order that copies are placed in."""
 

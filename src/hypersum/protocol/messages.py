@@ -391,6 +391,7 @@ class PushSlice(Call[None], frozen=True):
     lo: bytes
     hi: bytes
     data: bytes
+    twin: str = ""  # The node to pass it on to.
 
 
 class SaveBlob(Call[Ref], frozen=True):
@@ -403,6 +404,12 @@ class SaveBlob(Call[Ref], frozen=True):
 class ReadPushed(Call[list[bytes | None]], frozen=True):
     slices: tuple[tuple[Ref, bytes, bytes], ...]
     waits: bool = False  # A few seconds, for those that haven't come.
+
+
+class AwaitReader(Call[bool], frozen=True):
+    """Return whether a `ReadPushed` comes to wait for one of these, within a close's time."""
+
+    refs: tuple[Ref, ...]
 
 
 class Read(Call[bytes], frozen=True):

@@ -33,7 +33,7 @@ class Batching:
 
     async def __call__(self, worker: str, order: Order) -> Result:
         shared = frozenset(one.covers for one in order.inputs) if order.final else (order.lo, order.hi)
-        turn = self._open.setdefault(key := (worker, shared), _Turn())
+        turn = self._open.setdefault(key := (worker, shared, order.held and order.held.holders), _Turn())
         at = len(turn.orders)
         turn.orders.append(order)
         await asyncio.sleep(0)
