@@ -6,6 +6,7 @@ import os
 import resource
 import shutil
 import struct
+from collections import Counter
 from contextlib import closing
 from pathlib import Path
 
@@ -512,3 +513,35 @@ def test_another_users_claim_is_ended_for_this_user_and_until_it_is_renewed(site
         assert len(sites.rotate(1)) == 2
     apart()
     assert sites.rotate(2) == ["5.pcap", "6.pcap"]
+
+
+@pytest.mark.parametrize("until_archived", [False, True])
+def test_a_read_only_watcher_shows_many_proofs_in_turns(sites, reading, monkeypatch, until_archived):
+    def locks():
+        with closing(Board(sites.folder)) as board:
+            return len(list(board.between(0, posts._CLAIMS_FROM)))
+
+    turn, most = [0], 0
+    monkeypatch.setattr(posts, "LOCKED_PROOFS", 6)
+    monkeypatch.setattr(posts, "_turn", lambda: turn[0])
+    watcher = reading(until_archived=until_archived)
+    sites.rotate(9)
+    sites.watchers.pop("first.toml").close()
+    reading()
+    if until_archived:
+        watcher.archived["east"] = {file.key for file in watcher.book("east").here.values()}
+    shown = Counter()
+    for turn[0] in range(8):
+        reading()
+        most = max(most, locks())
+        claim, cluster = sites.folder / POSTS / "any.claim", watcher.cluster
+        for file in watcher.book("east").here.values():
+            needed = {posts.proof_of(file), posts.proof_of(file, is_archived=until_archived)}
+            shown[file.path.name] += posts.locked_proofs(claim, cluster, needed) == needed
+    assert most == 6 and all(shown[f"{number}.pcap"] for number in range(1, 9))
+    assert max(shown.values()) == 8  # Some are shown in every turn.
+    sites.start(sites, "first.toml", remove_sent=True)
+    for turn[0] in range(16):
+        reading()
+        sites.rotate(0)
+    assert sites.names() == ["9.pcap"]

@@ -23,7 +23,7 @@ import os
 import resource
 import stat
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from heapq import nlargest
 from pathlib import Path
@@ -43,6 +43,8 @@ from hypersum.tap.file import File
 
 TOUCH_S = 10  # A running watcher renews its claim's time so often.
 STOPPED_S = 60
+LOCKED_PROOFS = 1024  # On one folder at a time. The kernel walks all its locks to take or find one.
+TURN_S = 10  # For each share of the rest. An idle watcher looks twice in that time.
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _DIGEST_BYTES, _SPARE_BYTES = 8, 4096
 KEY_DIGITS = 14  # So much of a cluster's name fits into a lock.
@@ -223,7 +225,7 @@ class Poster:
     def __init__(self, post: Post, on_note: Callable[[str], None]) -> None:
         self._post, self._on_note, self._name = post, on_note, f"{post.cluster}-{os.geteuid()}.claim"
         self._touched_s: dict[Path, float] = {}  # By real folder, if this process has posted there.
-        self._told: dict[Path, set[bytes]] = {}
+        self._told: dict[Path, Sequence[bytes]] = {}
         self._boards: dict[Path, Board] = {}  # Of the folders that it can't write to.
         self._marked: dict[Path, tuple[object, bool]] = {}  # With their stamps, and whether that worked.
         self._has_failed, self._mark, self._looked_s = False, _new_mark(post), 0.0
@@ -249,7 +251,7 @@ class Poster:
         return [folder for folder, (_, is_able) in self._marked.items() if not is_able]
 
     def keep_up(
-        self, watched: Collection[Path], inner: Iterable[Path], proofs_in: Callable[[Path], set[bytes]]
+        self, watched: Collection[Path], inner: Iterable[Path], proofs_in: Callable[[Path], Sequence[bytes]]
     ) -> None:
         """Post in each of these real folders, and say there what has been sent, if anybody has asked."""
         unwritable = dict[Path, set[str]]()  # With the names in their hidden ones.
@@ -261,7 +263,7 @@ class Poster:
                 if "asked" in names:
                     self._tell(folder, proofs_in(folder), names)
                 elif self._name.replace(".claim", ".sent") not in names:  # It takes its room now.
-                    self._tell(folder, set(), names)
+                    self._tell(folder, (), names)
             except paths.ABSENT:
                 pass  # Scans report a missing folder.
             except OSError as error:
@@ -276,7 +278,7 @@ class Poster:
         locked = self._to_lock(unwritable, watched)
         self._unlock(self._boards.keys() - locked)
         for folder in locked:
-            self._lock(folder, proofs_in(folder) if "asked" in unwritable[folder] else set())
+            self._lock(folder, _in_turn(proofs_in(folder)) if "asked" in unwritable[folder] else ())
 
     def _is_posted(self, names: set[str]) -> bool:
         return self._name in names or key_of(self._post.cluster) + _LOCKED in names
@@ -296,7 +298,7 @@ class Poster:
         most = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4
         return folders if len(folders) <= most else nlargest(most, folders, need)
 
-    def _lock(self, folder: Path, proofs: set[bytes]) -> None:
+    def _lock(self, folder: Path, proofs: Iterable[bytes]) -> None:
         with suppress(OSError):
             if folder in self._boards and not self._boards[folder].is_in_place():
                 self._unlock([folder])
@@ -325,7 +327,7 @@ class Poster:
         with suppress(OSError):  # Whoever removes files says so.
             posted_in(folder)
 
-    def _tell(self, folder: Path, proofs: set[bytes], names: set[str]) -> None:
+    def _tell(self, folder: Path, proofs: Sequence[bytes], names: set[str]) -> None:
         path = (folder / POSTS / self._name).with_suffix(".sent")
         told = self._told.get(folder)
         if (proofs is not told and proofs != told) or path.name not in names:
@@ -344,6 +346,22 @@ class Poster:
         for folder in *self._marked, *self._touched_s:
             with suppress(OSError):
                 os.removexattr(folder, _ATTRIBUTE + self._post.cluster)
+
+
+def _turn() -> int:
+    return int(time.monotonic()) // TURN_S
+
+
+def _in_turn(proofs: Sequence[bytes]) -> Sequence[bytes]:
+    """Return those to lock now.
+
+    The first stay, since a short file is sent again before it goes. The rest take turns, in case those never
+    go. Shares overlap by one, so that a file's two proofs come together in some share.
+    """
+    share = LOCKED_PROOFS // 2
+    firsts = range(share - 1, max(share, len(proofs) - 1), share - 1)
+    first = firsts[_turn() % len(firsts)]
+    return [*proofs[:share], *proofs[first : first + share]]
 
 
 def _mark(folder: Path, name: str, data: bytes) -> bool:

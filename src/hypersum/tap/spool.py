@@ -116,15 +116,15 @@ class Spool(Driver):
         )
         return {posts.name_of(one, state.own_name()) for one in named if self._taps_by_folder.get(one) == tap}
 
-    def _proofs_in(self, folder: Path) -> set[bytes]:
+    def _proofs_in(self, folder: Path) -> list[bytes]:
         is_below = cache(lambda inner: inner.is_relative_to(folder))
-        return {
+        return [
             posts.proof_of(file, is_archived=is_archived)
             for tap, book in self.books.items()
             for file in book.here.values()
             if file.state is State.ACKNOWLEDGED and is_below(file.folder)
             for is_archived in {False, file.is_archived or file.key in self.archived[tap]}
-        }
+        ]
 
     def scan(self, *, is_thorough: bool = False) -> None:
         """Look at the folders, and tell the books. A thorough scan asks about every file."""
