@@ -19,9 +19,9 @@ NOON, MIDNIGHT = start_s(DAY) + 12 * 3600, start_s(NEXT)
 def add(tmp_path):
     numbers = itertools.count()
 
-    def add(*writers, tap="east"):
+    def add(*writers, tap="east", name=""):
         for writer in writers:
-            (path := tmp_path / f"{next(numbers)}.pcapng").write_bytes(writer.data)
+            (path := tmp_path / f"{name or next(numbers)}.pcapng").write_bytes(writer.data)
             assert not build.build([path], tmp_path / "store", jobs=1, tap=tap, packets_only=True).refused
         return tmp_path / "store"
 
@@ -154,6 +154,22 @@ def test_a_running_count_is_told_only_on_the_day_of_its_rise(add, order):
 
     store = add(*map(file, order))
     assert [dropped(store, f"2026-12-0{day}") for day in (1, 2, 3)] == [{"east": (10, 0)}, {}, {}]
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_days_first_file_is_retracted_without_the_last_reading_of_the_day_before(add, is_late):
+    def file(first_s, count):
+        writer = Writer().packets(first_s)
+        return writer if count is None else writer.stating(count, NOON, first_s + 200)
+
+    add(file(NOON, 1000))
+    add(*[file(MIDNIGHT + 100, None)] * is_late, file(MIDNIGHT + 100, 1003), name="first")
+    assert dropped(store := add(file(MIDNIGHT + 7200, 1010)), NEXT) == {"east": (7, 3)}
+    assert run(store, f"retract {NEXT} --file east/first.pcapng").exit_code == 0
+    assert (read(store, f"manifest {NEXT}")["packets"], dropped(store, NEXT)) == (200, {"east": (0, 10)})
+    add(Writer().packets(MIDNIGHT + 9000), tap="west")
+    assert run(store, f"retract {NEXT} --tap east").exit_code == 0
+    assert not dropped(store, NEXT) and read(store, f"verify {NEXT} --deep")["ok"]
 
 
 def test_a_count_without_a_start_is_never_certain(add):

@@ -4,7 +4,8 @@ A count that belongs to a packet is in its receipt's hours, so it is added just 
 A `Statement` counts from its writer's start, so it tells only what it has beyond the earlier ones.
 Neither is part of a capture's identity. A day takes those statements that come with no new packet of its own
 in a *receipt of statements*, which has no packets and no stored bytes. So it also takes a counter's last
-reading before its midnight, without which it would tell the drops of earlier days again.
+reading before its midnight, without which it would tell the drops of earlier days again. That is a receipt
+of its own, since it must stay when the file that brought it is retracted.
 """
 
 from collections import Counter, defaultdict
@@ -72,7 +73,7 @@ def days_beside(segment: Segment, ledgers: Mapping[str, Ledger]) -> list[str]:
 def new_statements(
     segment: Segment, ledgers: Mapping[str, Ledger], copy_of: Sequence[str] = ()
 ) -> Iterator[tuple[str, Segment]]:
-    """Yield the segment of a receipt of statements for each of these days whose drops an upload changes.
+    """Yield the segments of receipts of statements for those of these days whose drops an upload changes.
 
     `ledgers` has its own days and `days_beside`. The day before its own is only read.
     What the taps in `copy_of` have stated is no news.
@@ -89,18 +90,26 @@ def new_statements(
             for at in ledger.family(head)
         )
         own = [one for one in alike if (segment.end and one.begins_like(segment)) or one.start == file]
-        known = {*(it for one in own for it in statements_of(one)), *_readings(segment, ledger, copy_of)}
+        tap = own[0].tap if own else segment.tap  # The one whose packets they are.
+        known = {it for one in own for it in statements_of(one)}
+        known.update(_readings(segment, ledger, (*copy_of, tap)))
         earlier = (one for one in thinned((*running, *stated)) if one.start and one.end_s < midnight)
         lasts = {(one.start, one.interface): one for one in earlier}.values()
         news = thinned({*lasts, *(stated if name in days else ())} - known)
         before, after = (_drops(_Tap({file: (*known, *more)}), midnight) for more in ((), news))
-        if before != after:
-            # Without a head, it is no receipt's relative. Its `start` only names its file.
-            identity = records.digest(records.encode((file, news)))
-            census = PieceCensus(0, 0, identity, b"", file, (), {}, False, {}, stated=news)
-            tap = own[0].tap if own else segment.tap  # The one whose packets they are.
-            labels = segment.upload, tap, segment.name, segment.received_s
-            yield name, Segment(*labels, pack([Piece(0, 0, census, ())]))
+        if before == after:
+            continue
+        if carried := tuple(one for one in news if one not in stated):
+            yield name, _stating(segment, tap, records.digest(records.encode((tap, carried))), carried)
+        if rest := tuple(one for one in news if one not in carried):
+            yield name, _stating(segment, tap, file, rest)
+
+
+def _stating(upload: Segment, tap: str, file: bytes, stated: tuple[Statement, ...]) -> Segment:
+    """Without a head, it is no receipt's relative. Its `start` only names its file."""
+    identity = records.digest(records.encode((file, stated)))
+    census = PieceCensus(0, 0, identity, b"", file, (), {}, False, {}, stated=stated)
+    return Segment(upload.upload, tap, upload.name, upload.received_s, pack([Piece(0, 0, census, ())]))
 
 
 class _Counted(NamedTuple):

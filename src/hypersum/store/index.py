@@ -349,7 +349,7 @@ class DayIndex:
     async def _take_statements(
         self, segment: Segment, now_s: float, copy_of: Sequence[str] = (), *, dry_run: bool = False
     ) -> None:
-        for name, new in () if dry_run else (await stated.news_of(self, segment, copy_of)).items():
+        for name, new in () if dry_run else await stated.news_of(self, segment, copy_of):
             self.append_statements(name, new, now_s)
 
     def append_statements(self, name: str, segment: Segment, now_s: float = 0) -> None:

@@ -14,14 +14,16 @@ if TYPE_CHECKING:
     from hypersum.store.index import DayIndex
 
 
-async def news_of(index: "DayIndex", segment: Segment, copy_of: Sequence[str] = ()) -> dict[str, Segment]:
-    """Return those receipts' segments by day, with nothing having waited since they were judged.
+async def news_of(
+    index: "DayIndex", segment: Segment, copy_of: Sequence[str] = ()
+) -> list[tuple[str, Segment]]:
+    """Return those receipts' segments with their days, with nothing having waited since they were judged.
 
     A day beside its own only makes a bound tighter, so one whose receipts can't be read is passed over.
     A copy's drops go to a tap that has its packets, which are those in `copy_of`.
     """
     if not any(one.packets for one in segment.census.stated):
-        return {}
+        return []
     if copy_of and segment.tap not in copy_of:
         segment = replace(segment, tap=copy_of[0])
 
@@ -42,4 +44,4 @@ async def news_of(index: "DayIndex", segment: Segment, copy_of: Sequence[str] = 
             await index.ledger(missing[0])
             unread.remove(missing[0])
     ledgers = {name: ledger for name in wanted if (ledger := index.loaded(name))}
-    return dict(drops.new_statements(segment, ledgers, copy_of))
+    return list(drops.new_statements(segment, ledgers, copy_of))
