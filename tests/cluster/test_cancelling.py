@@ -12,7 +12,7 @@ from tests.simulation.loop import simulate
 @pytest.mark.parametrize("turns", range(1, 5))
 def test_heartbeats_stop_even_if_one_has_just_been_asked_for(turns):
     async def scenario():
-        heartbeats = Heartbeats(MagicMock(), MagicMock())
+        heartbeats = Heartbeats(MagicMock(**{"state.quiet": set()}), MagicMock())
         heartbeats._beat = AsyncMock()
         running = asyncio.create_task(heartbeats.run())
         await heartbeats.reach(1)
