@@ -52,7 +52,7 @@ In the backlog, leases took 25% of its time and offers 9%. Requests, TLS and the
 | A copy of the journal is made elsewhere once it lags, also outside a close, and the next batch passes over that node | 0.92 s for an answer | Under 0.45 s for the first, and under 0.1 for later ones | A simulation in which one or two holders take 0.9 s |
 | A lease works out only the groups that could win | 2.1 and 2.2 ms for a lease in a close | 1.6 and 1.7, for the same choice. A backlog's stays at 0.6 | 40 leases on 2,000 simulated nodes, twice in turn |
 | The garbage collector's young passes come four times as often | Up to 43 and 130 ms for the two generations | 21 and 26 | One run each, at 60 files a second |
-| A layout's cores are counted once, and a backlog's leaves are grouped beside the loop | 0.7% of its time, and a step of over 40 ms in each large round | | The profile. Not timed again |
+| A layout's cores are counted once, and a backlog's leaves are grouped and summed by period beside the loop | 0.7% of its time, and two steps of over 40 ms in each large round | | The profile. Not timed again |
 
 The journal's change came from the traces. Offers that were answered in one bunch had all waited for one batch, whose holders were busy with a round or a heartbeat. It costs a surplus copy each time, which an audit deletes.
 

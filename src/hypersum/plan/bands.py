@@ -4,7 +4,7 @@ A band needs nothing from any other, so its lead plans and drives the rest alone
 """
 
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import cached_property
 from itertools import pairwise
@@ -224,7 +224,10 @@ class Plan:
     ) -> None:
         """Given `only` some periods, it leaves the others to another plan."""
         self._leaves, self._workers, self._shape, self._merge = leaves, workers, shape, merge
-        touched = {leaf.period for leaf in leaves} | {n for n in old if old[n].cells is None}
+        self._gains = Counter[int]()  # Cells, by period.
+        for leaf in leaves:
+            self._gains[leaf.period] += leaf.cells
+        touched = self._gains.keys() | {n for n in old if old[n].cells is None}
         self._pages = {n: old[n].bands if n in old else () for n in sorted(only or {*touched, WHOLE_DAY})}
         self.is_empty, self.day_pages = not touched, self._pages.get(WHOLE_DAY, ())
         # The first sample taken differs from leaf to leaf, or leaves of one size would all offer the same few
@@ -256,8 +259,7 @@ class Plan:
         """
         groups = defaultdict[tuple[bytes, ...], list[int]](list)
         for period, pages in self._pages.items():
-            gain = sum(leaf.cells for leaf in self._leaves if leaf.period == period)
-            is_slight = gain < LATE_SHARE * sum(page.weight for page in pages)
+            is_slight = self._gains[period] < LATE_SHARE * sum(page.weight for page in pages)
             groups[tuple(page.lo for page in pages) if is_slight else starts].append(period)
         return groups
 
