@@ -52,6 +52,7 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | A wait | A cluster of three with a node off can't migrate from 0.4.0 | [O24](bugs/O24.md) |
 | A wait | A restore drops a sign-off that followed a withdrawal, if 0.5.0 had served from both the lost catalog and the old one. An open file of under 100 packets is sent up to five minutes late | [O48](bugs/O48.md), [T72](bugs/T72.md) |
 | A wait | What `rsync --append` adds to a file that `--remove-sent` has just removed needs another run of rsync. A deleted day needs `send --done` if a file of under 100 packets has a longer file's filler | [T81](bugs/T81.md), [T705](bugs/T705.md) |
+| A wait | The first round that meets a bad link between the coordinator and its lead waits 10 s | [A1201](bugs/A1201.md) |
 | A wait | With a bad link between two control nodes, a restart of the third stops the cluster for 60 s | [H703](bugs/H703.md) |
 | A wait | On uneven disks, `archive --from` may begin a day that doesn't fit, and holds the small disks full for 120 s | [O706](bugs/O706.md) |
 | A wait | A full cluster has lost a node, and the copies that one node must gain of one day's matrices don't fit in its reserve, which grows with them up to 15% of the disk. It refuses uploads until it gets more room | [C162](bugs/C162.md) |
@@ -65,7 +66,7 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | A false alarm | A sound node was once reported on a busy machine | [K3](bugs/K3.md) |
 | A crash | A simulation once crashed in a library. That could not be repeated, so it has no test | [J25](bugs/J25.md) |
 | Slowness | A whole file of an unlisted tap is looked up against every tap of its time, which costs the coordinator tens of milliseconds beside 300 such taps | [counting-records](counting-records.md#how-the-guard-works) |
-| Slowness | The coordinator is nearly saturated at 2,000 simulated nodes | [J19](bugs/J19.md) |
+| Slowness | On 2,000 nodes a file costs the coordinator 4 to 14 ms, and a whole pass of its garbage collector can stop it for 0.2 to 0.4 s. A small file that overlaps its tap's large ones in time waits about 0.25 s more | [J19](bugs/J19.md), [coordinator-at-full-size](coordinator-at-full-size.md) |
 | Slowness | A full day's backlog took 3.7 times its limit, and its bytes came 153 s later. Closes take 2.4 to 3.3 times their floor. On 219 nodes one straight after a backlog took 18 s, and one beside 30 analysts 11. A day that is published straight after a backlog keeps about seven layers in a tile (modelled), and nothing merges them later | [where-the-time-goes](where-the-time-goes.md), [table-steps](table-steps.md) |
 | Slowness | A wide question over archived days reads every link, so 30 days of the large site would take minutes (projected) | [reading-through](reading-through.md) |
 | Slowness | Small late files cause far larger writes. With 300 live taps, appends queue at the coordinator, so `--so-far` was 17 s old at the 99th percentile, and the close took 23 s | [large-site](large-site.md), [thousand-machines](thousand-machines.md), [J28](bugs/J28.md), [J31](bugs/J31.md) |
