@@ -134,7 +134,9 @@ def test_a_dead_gatherers_slices_go_to_its_twin():
 
 
 def test_a_twin_fetches_no_leaves_that_were_never_pushed(monkeypatch):
+    """Even if it is asked for the sum, since the gatherer is then fetching them."""
     monkeypatch.setattr(pushing, "MAX_PUSHING", 0)
+    monkeypatch.setattr(pushing.Pushing, "until_wanted", lambda *_: asyncio.sleep(0))
 
     async def scenario():
         cluster, _ = await before_a_close()
