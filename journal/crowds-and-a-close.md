@@ -6,6 +6,8 @@ Two sound nodes were called down, and three readers gave up after 52 to 57 s.
 **The decision.** On a node that has several readers' jobs, a wide question waits before each step while the cluster [stands back](standing-back.md), whether the node is its root, a lead or a holder.
 The coordinator's credit limits that to 30 s at a time and half of the time, so neither a backlog nor live taps can starve questions. A waiting job's replies go on carrying padding.
 
+Since [Q1201](bugs/Q1201.md), a question does so only once it has worked for a second.
+
 **The gain has not been measured at that size,** and the target of a fifth is not shown to be met.
 
 ## How we knew
