@@ -172,6 +172,15 @@ def test_a_days_first_file_is_retracted_without_the_last_reading_of_the_day_befo
     assert not dropped(store, NEXT) and read(store, f"verify {NEXT} --deep")["ok"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C1201: that reading goes with its file")
+def test_nor_does_that_reading_go_if_the_retracted_file_passes_midnight_and_states_it(add):
+    first = Writer().packets(MIDNIGHT - 300).stating(1000, NOON, MIDNIGHT - 60)
+    add(first.packets(MIDNIGHT + 100).stating(1003, NOON, MIDNIGHT + 300), name="first")
+    store = add(Writer().packets(MIDNIGHT + 7200).stating(1010, NOON, MIDNIGHT + 7400))
+    run(store, f"retract {NEXT} --file east/first.pcapng")
+    assert dropped(store, NEXT) == {"east": (0, 10)}
+
+
 def test_a_count_without_a_start_is_never_certain(add):
     store = add(*(Writer().packets(s).stating(10, None, s + 200) for s in (NOON, NOON + 86400)))
     assert dropped(store, DAY) == dropped(store, NEXT) == {"east": (0, 10)}

@@ -264,6 +264,29 @@ def test_the_advice_for_a_life_that_was_passed_over_keeps_the_chosen_one(site, h
     assert Archive(home).is_withdrawn(DAY)
 
 
+@pytest.mark.parametrize("killed", ["before a later run", "last"])
+def test_an_entry_that_was_never_written_costs_no_chosen_life(site, home, killed):
+    class Killed(BaseException):
+        pass
+
+    right = site.send(DAY, 1)
+    site.archive(DAY, home, expire_here=True)
+    delete(site)
+    site.take_back(DAY, home)
+    for seed in 2, 3:
+        site.send(DAY, seed)
+        if (seed == 3) == (killed == "last"):
+            with patch.object(Archive, "put_entry", side_effect=Killed), pytest.raises(Killed):
+                site.archive(DAY, home)
+        else:
+            cron(site, home)
+    assert Archive(home).announced()
+    choose(Archive(life_of(home)), DAY)
+    delete(site, "--wrong")
+    assert cells_of(home, DAY) == right
+    assert not cron(site, home).err and cells_of(home, DAY) == right
+
+
 def test_a_run_that_a_deletion_overtakes_sets_its_own_entry_aside(site, home):
     site.send(DAY, 1)
     site.archive(DAY, home, expire_here=True)

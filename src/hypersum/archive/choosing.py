@@ -54,12 +54,20 @@ def is_wrong(archive: Archive, day: api.HeldDay, entry: Entry) -> bool:
     return entry in unheard and not _is_spared(archive, entry, unheard)
 
 
-def set_aside_wrong(archive: Archive, day: api.HeldDay, entries: Collection[Entry]) -> list[str]:
-    """Tell an archive which of a day's lives the operator has deleted as wrong, and return those."""
-    found = _unheard(archive, day, entries)
+def set_aside_wrong(
+    archive: Archive, day: api.HeldDay, entries: Collection[Entry], coming: Entry | None = None
+) -> list[str]:
+    """Tell an archive which of a day's lives the operator has deleted as wrong, and return those.
+
+    With `coming`, only that entry is set aside. It may never be written, so it is no reason to hide another.
+    """
+    found = _unheard(archive, day, sorted([*entries, coming]) if coming else entries)
+    if coming and coming not in found:
+        return []
     spared = [one for one in found if _is_spared(archive, one, found)]
     for entry in spared:
         archive.put_verdict(entry, Word.CHOSEN, found.pop(entry))
+    found = {entry: said_ms for entry, said_ms in found.items() if coming in (None, entry)}
     has_later = bool(found and entry_of(day))
     replaced = {one.said_ms for one in day.wrong if one.is_replaced or has_later}
     for entry, said_ms in found.items():

@@ -56,7 +56,7 @@ def withdraw_wrong(cluster: Cluster, home: api.Home, days: Collection[str]) -> N
     held = {day.day: day for day in held_days(cluster) if day.day in names}
     # First, since a run drops its announcement once it has written the entry.
     for coming in (one for one in archive.announced() if one.day in held):
-        if set_aside_wrong(archive, held[coming.day], [*archive.all_entries().get(coming.day, ()), coming]):
+        if set_aside_wrong(archive, held[coming.day], archive.all_entries().get(coming.day, ()), coming):
             archive.sync(coming.day)
     entries = archive.all_entries(fresh=True)
     for day in held.values():
