@@ -96,7 +96,7 @@ The testers, reviewers and developers that it names were language models.
 | [stalling-offers](stalling-offers.md) | One offer deposed every coordinator in turn. Its judging now yields, and a deposed node bears with its successors |
 | [gone-or-starved](gone-or-starved.md) | A standby takes over at once from a coordinator that is gone, a slow one hands over in seconds, and no abandoned lease holds up a sign-off |
 | [waits-of-a-close](waits-of-a-close.md) | Tiles keep their owners and indexes through moves and stalls, and uploads give way to a backlog's rounds on all nodes. It lists what is left |
-| [warm-rounds](warm-rounds.md) | A close gathers its slices where they were pushed, over open connections, and starts its second level with its first |
+| [warm-rounds](warm-rounds.md) | A close gathers its slices where they were pushed, over open connections, and waits for no stalled gatherer or lead |
 | [faults-at-the-peak](faults-at-the-peak.md) | A quicker takeover, and a round that shares out silent nodes' work. A lost zone still costs each tap most of its file again |
 | [debts-of-a-close](debts-of-a-close.md) | Work that can wait stops amid its tasks for a close, and a round that a close inherits becomes its own. On 130 machines a close after a backlog takes 1.4 s more than a later one |
 | [standing-back](standing-back.md) | Work that can wait pauses from a close's first signs, on a credit that leaves it half of the time |
