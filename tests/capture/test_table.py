@@ -8,7 +8,7 @@ from itertools import pairwise
 
 import numpy as np
 import pytest
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from hypersum.capture import leaves
 from hypersum.capture.census import ONLY_PACKETS, ONLY_TABLE, WITH_TABLE, Kind
@@ -82,10 +82,13 @@ def test_every_column_is_right_in_every_form(form, packets):
 
 
 def test_the_prints_are_as_the_format_defines_them():
+    def prints_of(hour):
+        return hour.opens, hour.accepts, hour.rows_print, hour.taps_print, hour.destinations_print
+
     right = columns.prints(seen_in(PACKETS), {"ethertype-0x0806": 1 << 32 | 0x0806})
     for kinds in ONLY_PACKETS, ONLY_TABLE, WITH_TABLE:
         hours, *_ = counted(wire.pcap(PACKETS), kinds=kinds)
-        assert {hour.epoch_hour: astuple(hour)[-5:] for hour in hours} == right
+        assert {hour.epoch_hour: prints_of(hour) for hour in hours} == right
 
 
 def test_cuts_threads_and_a_jumping_clock_change_nothing():

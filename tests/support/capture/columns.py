@@ -177,7 +177,7 @@ def read_cells(chunks, tap_names=None):
 
 
 def prints(seen, reasons=()):
-    """Return the last five fields of each epoch hour's `HourCount`. `reasons` maps their texts to numbers."""
+    """Return each epoch hour's opens, accepts and three prints. `reasons` maps their texts to numbers."""
 
     def odd(word):
         return mix(word) | 1
