@@ -449,3 +449,37 @@ These are single runs on a busy machine ([method](coordinator-work.md)).
 | Its share of a core: idle; in a backlog | 0.10; 0.30 | 0.06 to 0.09; **0.90** |
 | From a takeover to the first acknowledgement | 5 s | 2.6 s |
 | Its CPU from a takeover to the first repair | | 7.5 s |
+
+## 0.11.0, before the work on its close
+
+These single runs had five control nodes and 40 taps. [full-size-close](full-size-close.md) has the later ones.
+
+| | Target, for 219; for 459 | 219 nodes | 459 nodes |
+| --- | --- | --- | --- |
+| Commit | | `3dceb273` | `9309925d`, which is earlier |
+| Billion packets in the backlog; billion cells | | 24; 1.2 | 60; 2.2 |
+| Floor | | 2.2 | 3.0 |
+| Close: median (worst) of ten and of three | 4.4; 5.4 | **6.1 (6.9)** | **8.0 (9.8)** |
+| Of that, after the last acknowledgement | 1 | **1.2 (1.4)** | **3.5 (3.8)** |
+| The same, if a scanner is in the last files | 2 | **2.9** | **6.3** |
+| The same, for files of 2,000 packets | 0.7 | **0.9** | **2.0** |
+| Close under `send --watch` | 2 | 1.8 | **7.0** |
+| Close with the coordinator and 1% of the nodes killed | 8.4; 9.4 | 8.0 | **11.8** |
+| The same, paused | 8.4; 9.4 | **11.3** | **16.2** |
+| Close while 30 analysts ask wide questions, of which only the scans are checked | 5.2; 6.5 | **11.2** | **42,** and three gave up |
+| Close straight after the backlog | 8.7; 10.8 | **18.0** | 9.3, after a long tail of uploads |
+| From a publication until bytes can be read: after the backlog; after other closes | 10 | **47;** 3.4 to 6.0 | **153;** 2.3 to 7.8 |
+| Backlog until its bytes can be read, in million packets a second for each node | 0.45 | **0.26** | **0.17** |
+| A worker's peak memory in MiB, without mapped files: median (most) | 1,024 | **932 (1,061)** | **1,000 (1,278)** |
+| Sound nodes taken for down: in the backlog; beside the analysts | None | None | **One; two** |
+
+`python -m bench.day --nodes 2000 --worker-hosts 63 --backlog-files 11520` runs four real workers on each core of 63 eight-core hosts. They send a full day's number of files, shrunk to 600 million packets. This is one run, at `a1c484f2`.
+
+| | Target | Measured |
+| --- | --- | --- |
+| The backlog | | 54 |
+| Close straight after it | 15 | **57** |
+| Close with the coordinator and 1% killed; then until bytes can be read | None; 10 | 10.8; **13** |
+| Sound nodes taken for down | None | **Three** |
+
+[The main cause](two-thousand-nodes.md) of the 57 s has been changed since, but not run again. It *projects* to 20 to 25 s, which still misses.

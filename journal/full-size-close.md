@@ -117,3 +117,59 @@ The old closes took so long because their taps waited for nodes 58 and 65% of th
 
 In the third close a shard took 0.5 s, and 1.0 for the slowest 1%. A task of adding took 0.13 and 0.7. Bytes could be read 29 s after the first publication, with two more closes between.
 **So a close on these machines takes 2.6 floors, and 3.4 straight after a backlog.** The taps' cores are busy or taken for 85% of an upload.
+
+## After: 2,000 nodes, at `0e41a06b`
+
+The machines and the backlog were as in the first run. Ten ordinary closes followed, about 5 s apart. **Every answer and all 293 million cells were right,** and no sound node was called down.
+The floor was 2.3 s, and the median tap's 1.7. The first run's were 3.1 and 1.8, so its slowest tap was slower and the others were alike.
+
+| Seconds | `86c66224` | `4a62e145` | `0e41a06b` | Mark, by the last floor |
+| --- | --- | --- | --- | --- |
+| Backlog | 150 | 123 | 88 | |
+| Close straight after it | 9.6 | 8.0 | **6.4** | 4.6 |
+| Close: median (worst) | 9.4 (9.6) of three | 7.8 (8.0) of three | **6.0 (7.6)** of ten | 4.5 |
+| 2,000 packets a tap | 3.8 | 2.4 | **1.5; 2.9** | 1 |
+| Coordinator and 1% killed | 12.4 | 14.8 | 7.5 | 8.5 |
+| Its zone paused | 17.5 | 15.2 | **14.8** | 8.5 |
+| 1% of the nodes beside nine busy loops each | | | 8.1 | 8.5 |
+| Late scanner | 12.5 | 7.7 | **13.2** | 2 after the last acknowledgement |
+| Beside 30 heavy readers | 11.6 | 8.3 | **7.0** | 5.4 |
+| `verify`, with 2,041 readers | 20 | 5.5 | 11.9 | |
+
+The ten closes took 6.4, 5.5, 6.5, 4.7, 4.7, 7.6, 5.5, 5.7, 6.3 and 6.2 s. **So the worst is 3.3 floors, and the aim of two is missed.** The best is 2.0.
+The busy loops share a host of eight cores, so they slow their node less than tenfold. A close under `send --watch` was not run again.
+
+| Seconds from the step's start | In all | Half | 90% | Last | Until the 90% | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| **Backlog:** taps | 88 | 68 | 80 | 88 | Computing 41%, sending 19%, idle 16%, waiting for nodes 15%, host 9% | A slower machine: 1.3 times the CPU |
+| **Close after it:** taps | 6.4 | 3.3 | 3.6 | 4.5 | Computing 27%, waiting for nodes 27%, sending 23%, host 15% | Waiting for nodes |
+| Then adding, 408 workers | | 5.4 | 5.8 | 6.3 | Computing 32%, no work 32%, sending 16%, waiting for reads 9% | A slower machine |
+| **The worst close:** taps | 7.6 | 3.0 | 3.2 | 4.0 | Computing 29%, sending 25%, waiting for nodes 20%, host 17% | Waiting for nodes |
+| Counting, 539 workers | | 2.0 | 2.7 | 3.3 | No work 30%, computing 28%, sending 22%, waiting for a tap's bytes or a carry 11% | They waited for the last taps |
+| Adding, 476 workers | | 4.8 | 6.8 | 7.5 | No work 55%, computing 21%, waiting for reads 9%, sending 8% | One band, whose last node's host took 69% |
+| **2,000 packets a tap:** taps | 1.5 | 0.6 | 0.7 | 0.8 | Waiting for nodes 58%, computing 36% | 1.4 times the CPU |
+| Then adding, 394 workers | | 1.2 | 1.3 | 1.4 | No work 72%, computing 15% | More work |
+| **Coordinator and 1% killed:** taps | 7.5 | 4.1 | 4.2 | 4.3 | Waiting for nodes 44% | All waited for the new coordinator |
+| Then adding | | 5.2 | 7.1 | 7.4 | No work 58%, computing 22% | More work: 1.6 times the CPU |
+| **Its zone paused:** taps | 14.8 | 7.0 | 9.8 | 10.6 | Waiting for nodes 41%, idle 23% | Waiting for nodes, 66% |
+| Then adding | | 12.1 | 13.5 | 14.1 | No work 49%, computing 28% | Three levels in turn. Its host took 30% |
+| **Late scanner:** adding from 3.0, 1,501 workers | 13.2 | 5.4 | 12.3 | 13.0 | No work 44%, computing 25%, waiting for reads 12% | Waiting for reads |
+
+| Requests in the worst close | Count | Typical, s | Slowest 1% |
+| --- | --- | --- | --- |
+| A shard | 621 | 0.5 | 1.4 |
+| Counting a piece | 483 | 0.5 | 1.4 |
+| A task of adding | 937 | 0.35 | 2.0 |
+| Reading a gatherer's sum | 9,444 | 0.06 | 2.0 |
+| A copy of a tile | 1,659 | 0.011 | 0.09 |
+
+## What stands in the way
+
+- **The upload alone takes 1.6 floors.** The last acknowledgement came at 3.2 to 4.5 s, and at 3.6 in the median. That leaves a second for the round and the reader. A tap's core is busy or taken for about 70% of its upload, and [its start and commit](upload-at-full-size.md#what-stands-in-the-way) take 0.3 floors.
+- **A round waits for its slowest band.** In the ten closes the median band had added its cells after 0.6 to 1.0 s, and the slowest after 0.8 to 3.2. In three of them, storing the last pages then took 0.7 to 0.9 s more. In two, the last node's host took 65 and 69% of its time.
+  [Twins and deputies](warm-rounds.md) held the model's worst round to 1.7 s, and the real one took 3.3. So the model lacks something, which we have not found.
+- **Only a fifth of the workers add.** A day that grows by closes keeps its nine bands, whose connections are open. The scanner's close then cut 46, and paid for all of that at once: its slow tasks computed for 69 s in all, and mostly waited for reads, for up to 7.5 s each.
+  That close is slower than halfway, and no faster than before. We take the cause to be new connections and the gatherers' queues, but didn't trace it.
+- **A lost zone makes each tap [send most of its file again](faults-at-the-peak.md).** The median tap was done at 7.0 s. Why the last tenth took until 10.6 is not known.
+- **The coordinator is nearly full in a backlog of small files,** at 131 a second on 0.87 of a core. That is 6.6 ms a file, where the mark is 2 ([details](coordinator-at-full-size.md)).
+- **A full day was not run again,** since that takes 500 machines. The 130 nodes above stand in for it.

@@ -14,6 +14,7 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | A double count | A followed file is a merge, and none of its appends has all of the counted file. An append is a copy of under a tenth of another tap's file, or of its appends that have yet to be compacted | [N1205](bugs/N1205.md) |
 | A wrong note | `taps` gives each day all the tunnelled packets and fragments of a piece that passes midnight, if an earlier release counted it | [R1007](bugs/R1007.md) |
 | A wrong note | A copy of several taps' files gives one of them the drops that only it states | [B1203](bugs/B1203.md) |
+| A wrong note | A file that passes midnight is retracted from its second day only. That day's "up to" then has all the drops since its counter began | [C1201](bugs/C1201.md) |
 | A wrong answer | A file was retracted and that was undone, while another history served that never heard of either. After a restore the file counts if its tap repeated any file of that day there, or if that history's later captures have expired | [N1201](bugs/N1201.md) |
 | A wrong answer | A restore must keep a retracted file whose capture has gone. The day's other retracted files then stay too, and readers are told | [B1207](bugs/B1207.md) |
 | A wrong answer | An archive other than the home serves a wrong day until its next run, and so does the home if `delete --wrong` can't reach it. An archive of release 0.9.0 or earlier lists a tap that was retired after its last day | [delete-says-why](delete-says-why.md) |
@@ -24,7 +25,7 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | A wait | A large file waits while unlisted taps keep sending small files of its time. One that lacks a packet of each of many counted files is read once for each | [Z1103](bugs/Z1103.md), [Z1105](bugs/Z1105.md) |
 | A wait | A deleted day that two hosts of one tap fill again needs `send --done` if a file comes back changed, or from both. A container with a new spool needs `--take-over`, and one that keeps neither its state nor its spool `tap retire --ledger` | [W1113](bugs/W1113.md), [M1101](bugs/M1101.md), [W1111](bugs/W1111.md) |
 | An outage | A record that isn't a day's, such as a token's, can't be decoded, and stops each coordinator. No input is known for that | [N1206](bugs/N1206.md) |
-| Slowness | 2,000 readers that open a day at once were all answered, in 6 to 18 s on one busy machine. Each connection takes 0.3 MiB of a control node | [S1001](bugs/S1001.md) |
+| Slowness | 2,000 readers that open a day at once were all answered, in 6 to 18 s on one busy machine, and read a whole day in 12 s on separate ones. Each connection takes 0.3 MiB of a control node | [S1001](bugs/S1001.md) |
 | Growth | With fillers, the ledger of 1970-01-01 gains a receipt for each file. Appends with a stray, or of two open files with one filler, aren't compacted. A file that is sent whole again and again costs the square of its copies | [L1004](bugs/L1004.md), [guard-pages](guard-pages.md) |
 | A double count | A followed file's appends part exactly at midnight, one of its days is deleted and only partly sent again, and then a slice comes. This was reasoned, and not seen. A slice of under 100 packets counts again if another tap has refilled one day of its source | [counting-records](counting-records.md), [changed-tests](changed-tests.md) |
 | A missing note | A snapped or redated copy counts twice by the rule, but nobody is told if it is of stray hours, or of a file that release 0.8.0 or 0.9.0 had matched | [counting-records](counting-records.md) |
@@ -41,9 +42,11 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | Too much access | A key that no catalog of 0.8.0 has seen is dated ahead of both the cluster's clock and the caller's | [O313](bugs/O313.md) |
 | Too much access | A node whose pause a hypervisor hides from every clock may take a revoked token for a minute | [D10](bugs/D10.md) |
 | A wait | A wrong time falls in a real day that has expired. The file counts in its other days, but isn't acknowledged | [P303](bugs/P303.md) |
-| Overload | With 20 or more nodes on a core, a cluster crawls and may change its coordinator. On 2,000 nodes a close straight after a backlog took 57 s, and three sound nodes were called down. Its cause has been changed since, and that has not been run | [J17](bugs/J17.md), [two-thousand-nodes](two-thousand-nodes.md), [where-the-time-goes](where-the-time-goes.md) |
+| Overload | With 20 or more nodes on a core, a cluster crawls and may change its coordinator | [J17](bugs/J17.md) |
 | Overload | One step that stops every coordinator of a cluster of under five for over about 10 s (projected) would depose each in turn. None is known | [stalling-offers](stalling-offers.md) |
-| A wait | A close that finds a long round running waits up to 180 s for a holder that sends heartbeats but answers no worker. In a backlog on 454 machines about 30 holders were silent for over 30 s, for no known cause | [table-steps](table-steps.md) |
+| A wait | A close that finds a long round running waits up to 20 s for a holder that sends heartbeats but answers no worker. In a backlog on 454 machines about 30 holders were silent for over 30 s, for no known cause | [Q1202](bugs/Q1202.md), [table-steps](table-steps.md) |
+| A wait | Beside large uploads that never pause, the wide questions of a client that keeps asking, and those of over a second beside other readers, wait up to 15 s at a time. So does a quick question that equals one of those | [Q1201](bugs/Q1201.md) |
+| A wait | The first round that meets a bad link between the coordinator and a lead waits 10 s. A worker that was cut off from all other workers once made a close take 23 s. With one of three machines off, `retract` waits for it | [A1201](bugs/A1201.md) |
 | A wait | After a retraction, one step counts all the day's uncompacted appends again, and no other day's table moves meanwhile. That took 15 s, and 532 s on overloaded cores | [fault-runs](fault-runs.md#the-recorded-check-of-0100) |
 | A wait | When live taps fill the disks, their appends can't be compacted either. In the large site `--so-far` stood still for 86 s, until the cluster had freed the room | [large-site](large-site.md) |
 | A wait | A read of a tap's recounted sums that begins after their node has paused, and before it is called down, waits 30 s | [flaky-tests](flaky-tests.md) |
@@ -67,10 +70,11 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | A crash | A simulation once crashed in a library. That could not be repeated, so it has no test | [J25](bugs/J25.md) |
 | Slowness | A whole file of an unlisted tap is looked up against every tap of its time, which costs the coordinator tens of milliseconds beside 300 such taps | [counting-records](counting-records.md#how-the-guard-works) |
 | Slowness | On 2,000 nodes a file costs the coordinator 4 to 14 ms, and a whole pass of its garbage collector can stop it for 0.2 to 0.4 s. A small file that overlaps its tap's large ones in time waits about 0.25 s more | [J19](bugs/J19.md), [coordinator-at-full-size](coordinator-at-full-size.md) |
-| Slowness | A full day's backlog took 3.7 times its limit, and its bytes came 153 s later. Closes take 2.4 to 3.3 times their floor. On 219 nodes one straight after a backlog took 18 s, and one beside 30 analysts 11. A day that is published straight after a backlog keeps about seven layers in a tile (modelled), and nothing merges them later | [where-the-time-goes](where-the-time-goes.md), [table-steps](table-steps.md) |
+| Slowness | On 2,000 nodes a close takes 2 to 3.3 times its floor, 13 s with a scanner in its last files, and 15 s if a zone is lost meanwhile. On 130 machines one straight after a backlog took 3.4 floors. One after a backlog that ends at once has not been run at size | [full-size-close](full-size-close.md), [debts-of-a-close](debts-of-a-close.md) |
+| Slowness | A full day's backlog took about twice its limit, and its bytes came 79 s after its publication. A day that is published straight after a backlog keeps about seven layers in a tile (modelled), and nothing merges them later. On the 130 machines no close seems to have used an index, perhaps for lack of room | [full-size-close](full-size-close.md), [table-steps](table-steps.md) |
 | Slowness | A wide question over archived days reads every link, so 30 days of the large site would take minutes (projected) | [reading-through](reading-through.md) |
 | Slowness | Small late files cause far larger writes. With 300 live taps, appends queue at the coordinator, so `--so-far` was 17 s old at the 99th percentile, and the close took 23 s | [large-site](large-site.md), [thousand-machines](thousand-machines.md), [J28](bugs/J28.md), [J31](bugs/J31.md) |
-| Slowness | `hunt` took 24 s on 219 nodes without earlier days, and a first hunt scans all eight days. A coordinator's slow link or disk makes a close take 10 or 7 s | [hunt-speed](hunt-speed.md), [gone-or-starved](gone-or-starved.md) |
+| Slowness | `hunt` took 24 s on 219 nodes without earlier days, and a first hunt scans all eight days. A coordinator's slow link or disk makes a small close take up to 8 or 5 s | [hunt-speed](hunt-speed.md), [faults-at-the-peak](faults-at-the-peak.md) |
 | Slowness | `top` by bytes, and a wide question about one tap or one hour's bytes, scan the table. `top --by src-bytes` takes 2.7 times as long as in 0.9.0 | [sharing-scans](sharing-scans.md) |
 | Slowness | `build` is 1.5 to 1.7 times as fast as the best peer with the same sums, and a packet costs the nodes 900 to 1,050 ns, over half of it in requests and moving bytes. A lone tiny file costs them 35 to 60 ms. A rebuild reads the captures a second time for the table | [one-pile](one-pile.md), [slow-taps-and-the-chain](slow-taps-and-the-chain.md) |
 | Slowness | An append costs the coordinator 0.45 to 0.5 ms, and a file 2.8 ms on a busy machine. It keeps 5 kB for each append until that is compacted, which came to 1.7 GB with 300 taps. With three, the nodes' memory still grew by up to 0.5 MiB a minute after an hour | [coordinator-batches](coordinator-batches.md) |
@@ -114,6 +118,7 @@ These have no file of their own.
 - A restarted watcher can sign a day off five minutes late, and doesn't say why. It says that a silent link's new file "may be written in place".
 - A capture program that is started without the manual's filter records the tap's own uploads, and the watcher doesn't warn of it.
 - For about 3 s after a whole site restarts, `status` can show a sound node as an `empty disk`. After `cluster new-disk`, a node logs nothing to say that it has joined.
+- `health` can call a coordinator that has resigned over a cut link silent, though it runs.
 - `cluster wait` takes a node's address, and waits out its time for a machine's name.
 - A file that went as appends and is then sent whole gives its published day a new version with the same counts.
 - Where hypersum was installed from wheels, a missing extra's message speaks of a folder that isn't there.

@@ -13,7 +13,7 @@ The first three need only enough machines for 40 taps' pieces and for idle links
 The fourth needs all. **No more than 500 were to be had,** so the full day ran on 459 nodes, each with twice its share.
 
 All runs are single ones of `bench.day`, on one-core machines with a round trip of 2 ms. Each set of machines was different, and within one they differ up to twofold. No answer on 219 or 459 nodes was wrong. The runs of 2,000 nodes lacked files, so their answers could not be checked.
-[Benchmarks](../docs/benchmarks.md#a-day-on-separate-machines) has the tables of the second run on 219 nodes and the first on 459.
+[Earlier figures](earlier-figures.md#0110-before-the-work-on-its-close) has the tables of the second run on 219 nodes and the first on 459.
 
 ## 219 nodes, twice
 
