@@ -4,11 +4,13 @@ import asyncio
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from hypersum.archive.columns import begin_with
 from hypersum.plan import records
 from hypersum.plan.compaction import RUN_APPENDS, compaction, runs
 from hypersum.plan.receipt import VOID
+from hypersum.plan.stored import pack
 from hypersum.work.gathering import CapturesMissing, gather
 from tests.records.model import DAYS
 from tests.support.records.chains import PACKETS, chain_of
@@ -59,6 +61,22 @@ def test_a_run_is_compacted_only_once_the_table_has_its_last_append():
             assert day.included == 3 and not compaction(ledger, day, [0, 1, 2], joined)
             world.add_table(DAYS[0])
             assert compaction(ledger, world.index.day(DAYS[0]), [0, 1, 2], joined)
+
+    asyncio.run(history())
+
+
+def test_a_run_has_the_tunnelled_packets_of_appends_that_an_earlier_release_kept_only_by_piece():
+    async def history():
+        async with chain_of(100, 200, 300) as world:
+            world.add_table(DAYS[0])
+            day, ledger = world.index.day(DAYS[0]), await world.index.ledger(DAYS[0])
+            joined = world.pieces.segment(PACKETS[:300], [])
+            pieces = [replace(one, census=in_tunnels(one.census)) for one in joined.pieces]
+            found = compaction(ledger, day, [0, 1, 2], replace(joined, packed=pack(pieces)))
+            assert sum(hour.tunnelled[0] for hour in found.receipt.hours) == 300
+
+    def in_tunnels(census):
+        return replace(census, hours=tuple(replace(one, tunnelled=(one.packets,)) for one in census.hours))
 
     asyncio.run(history())
 

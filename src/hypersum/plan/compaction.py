@@ -150,5 +150,10 @@ def compaction(ledger: Ledger, day: Day, indexes: Sequence[int], segment: Segmen
         sent_by=last.sent_by,
     )
     again = receipt.adding(first.first, segment.pieces)
-    is_same = again.rules == receipt.rules and agree(receipt.hours, again.hours)
-    return Compaction(tuple(indexes), receipt, members) if is_same else None
+    if again.rules != receipt.rules or not agree(receipt.hours, again.hours):
+        return None
+    # Appends of an earlier release lack their tunnelled packets by hour.
+    hours = (
+        replace(own, tunnelled=new.tunnelled) for own, new in zip(receipt.hours, again.hours, strict=True)
+    )
+    return Compaction(tuple(indexes), replace(receipt, hours=tuple(hours)), members)
