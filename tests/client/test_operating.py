@@ -68,7 +68,8 @@ def test_each_window_of_a_file_that_grew_between_builds_is_reported_once(day, tm
         run("build", write(tmp_path / "east/a.pcap", data[: 24 + 36 * packets]), "--out", tmp_path / "store")
     report = progress(Folder(tmp_path / "store"), day)
     assert (report.included_windows, report.included_packets) == (3, 250_000)
-    assert [receipt.windows for receipt in report.receipts] == [(), ((0, 1),), (), (), ((1, 3),)]
+    assert [receipt.windows for receipt in report.receipts] == [((0, 1),)] * 2 + [((1, 2),)] * 2 + [((1, 3),)]
+    assert [receipt.window_count for receipt in report.receipts] == [0, 1, 0, 0, 2]
 
 
 def test_a_tap_token_sends_as_its_own_tap_until_it_is_revoked(client, day, tmp_path):

@@ -17,7 +17,7 @@ Runs = tuple[tuple[int, int], ...]  # Half-open runs of window indexes.
 class ReceiptWindows(Struct, frozen=True):
     """A receipt's part in one day. A window that crosses an hour is listed under both.
 
-    A window that a growing file's receipts share is among the `windows` of the last, which completes it.
+    A window that several appends share is among the `windows` of the last, which completes it.
     """
 
     number: int
@@ -37,6 +37,12 @@ class ReceiptWindows(Struct, frozen=True):
     append: bool  # It continues an earlier receipt of its file, if only with statistics.
     holes: Runs = ()  # Ranges of `packet_range` that it leaves out, since another file of its tap has them.
     is_note: bool = False  # It has no packets of the day, and only tells of its file's drops or times.
+    shares_last_window: bool = False  # The file was sent again with more, and that receipt lists it too.
+
+    @property
+    def window_count(self) -> int:
+        """Its part in a day's number of windows, which has a shared one once."""
+        return sum(end - start for start, end in self.windows) - self.shares_last_window
 
 
 class Progress(Struct, frozen=True):
@@ -65,18 +71,18 @@ def progress(source: Source, day: str) -> Progress:
         if within_window and any(hour.windows[0][0] == window for hour in receipt.hours):
             continuing[receipt.segment.head, receipt.first].append(receipt.segment)
 
-    def unfinished(segment: Segment) -> int | None:
-        is_continued = any(
-            later.parent.identity == segment.identity if later.parent else segment.begins_like(later)
+    def continuations(segment: Segment) -> list[Segment]:
+        return [
+            later
             for later in continuing.get((segment.head, segment.end), ())
-        )
-        return segment.end // WINDOW_PACKETS if is_continued else None
+            if (later.parent.identity == segment.identity if later.parent else segment.begins_like(later))
+        ]
 
     receipts = [
         _describe(
             receipt,
             number,
-            unfinished(receipt.segment),
+            continuations(receipt.segment),
             included=number <= included and number not in left_out,
             published=number <= published,
         )
@@ -90,8 +96,8 @@ def progress(source: Source, day: str) -> Progress:
         window_packets=WINDOW_PACKETS,
         included_packets=sum(receipt.packets for receipt in inside),
         pending_packets=sum(receipt.packets for receipt in outside),
-        included_windows=sum(end - start for receipt in inside for start, end in receipt.windows),
-        pending_windows=sum(end - start for receipt in outside for start, end in receipt.windows),
+        included_windows=sum(receipt.window_count for receipt in inside),
+        pending_windows=sum(receipt.window_count for receipt in outside),
         receipts=receipts,
     )
 
@@ -136,11 +142,11 @@ def _cutoffs(source: Source, day: str) -> tuple[int, int, int, int, tuple[int, .
 
 
 def _describe(
-    receipt: Receipt, number: int, unfinished: int | None, *, included: bool, published: bool
+    receipt: Receipt, number: int, continuations: list[Segment], *, included: bool, published: bool
 ) -> ReceiptWindows:
-    hours = receipt.hours
+    hours, unfinished = receipt.hours, receipt.segment.end // WINDOW_PACKETS
     runs = [run for hour in hours for run in hour.windows]
-    if unfinished is not None:
+    if any(later.parent for later in continuations):
         runs = [(start, min(end, unfinished)) for start, end in runs if start < unfinished]
     return ReceiptWindows(
         number=number,
@@ -158,4 +164,5 @@ def _describe(
         append=bool(receipt.segment.parent) or not receipt.segment.end,
         holes=within(receipt.segment.holes, receipt.first, receipt.segment.end),
         is_note=not receipt.segment.census.hours,
+        shares_last_window=bool(continuations) and any(end > unfinished for _, end in runs),
     )

@@ -57,7 +57,7 @@ def filling(source: Source, day: str) -> object:
     for receipt in receipts:
         total = totals["included" if is_included(receipt.number) else "pending"]
         total["packets"] += receipt.packets
-        total["windows"] += sum(end - start for start, end in receipt.windows)
+        total["windows"] += receipt.window_count
         for hour, runs in receipt.hours.items() if not is_included(receipt.number) else ():
             pending[receipt.tap][hour] += sum(end - start for start, end in runs)
 
