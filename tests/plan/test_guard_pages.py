@@ -14,7 +14,9 @@ from hypersum.plan import guard, ledger, records
 from hypersum.store import pacing
 from hypersum.work.intake import admit
 from tests.capture.forms import bulk
-from tests.client.copies import DAYS, Pieces, with_days
+from tests.client.copies import DAYS, Days, Pieces, with_days
+from tests.rounds.memory import SteadyLoop
+from tests.simulation.loop import simulate
 
 FIRST_S, FEW, EACH = start_s(DAYS[0]), 40, 100  # So many files, of so many packets.
 
@@ -79,6 +81,16 @@ class Meter:
             gc.enable()
 
 
+def on_virtual_time(scenario):
+    """On a real clock, the writer's idle commits would fall into some offers, and be counted with them."""
+
+    async def main():
+        await (days := Days()).take_over()
+        await scenario(days)
+
+    simulate(main(), 0, SteadyLoop())
+
+
 def with_strays(seconds, sources):
     strays = FIRST_S - 2 * 86400 * np.arange(1, 31)
     return bulk(np.r_[seconds, strays], np.r_[sources, strays])
@@ -110,7 +122,7 @@ def test_ten_times_as_many_receipts_cost_an_offer_no_more(name, is_followed):
 
     (make, verdict), meters = UPLOADS[name], []
     for files in FEW, 10 * FEW:  # noqa: B007
-        with_days(scenario)
+        on_virtual_time(scenario)
     few, many = meters
     assert max(many.offers) < 2 * max(few.offers) and max(many.replies) < 2 * max(few.replies)
     # A longer upload's sample clears a smaller share of the files. Their square would be a hundredfold.
@@ -130,7 +142,7 @@ def test_a_quiet_writers_append_costs_no_more_for_the_busy_ones_earlier_appends(
 
     meters = []
     for appends in 30, 120:  # noqa: B007
-        with_days(scenario)
+        on_virtual_time(scenario)
     assert sum(meters[1].offers) < 1.3 * sum(meters[0].offers)
 
 
