@@ -163,6 +163,29 @@ The busy loops share a host of eight cores, so they slow their node less than te
 | Reading a gatherer's sum | 9,444 | 0.06 | 2.0 |
 | A copy of a tile | 1,659 | 0.011 | 0.09 |
 
+## Old and new in turn, on one machine
+
+Each ran three times on a fresh machine of 32 cores, where all nodes share one disk. Every answer and cell was right. Nothing was tuned on this seed or this shape.
+
+    python -m bench.day local --nodes 24 --taps 6 --seed 41 --packets-each 1.2e7 --tile-cells 2e5 --backlog-from nodes --largest 1.2e7 \
+        --steps "start floor:equal backlog close:equal wait:3 close:equal wait:3 close:power wait:3 close:scan bytes close:late close:equal:kill wait:8 close:equal:zone verify"
+
+| Seconds, in the runs' order | `86c66224` | `920481b3` |
+| --- | --- | --- |
+| Floor | 0.6, 0.6, 0.9 | 0.7, 0.7, 0.9 |
+| Backlog | 63, 64, 71 | 46, 47, 40 |
+| Close straight after it | 14.3, 9.1, 6.8 | **9.4, 8.9, 17.6** |
+| The next close | 6.5, 4.7, 6.5 | **6.1, 8.6, 9.2** |
+| Close of unequal files | 10.5, 12.4, 9.2 | 4.4, 4.3, 4.5 |
+| Late scanner | 6.7, 10.0, 6.9 | 5.7, 5.4, 6.6 |
+| Then until bytes can be read | 9.7, 18.1, 9.3 | **25.9, 19.9, 27.3** |
+| 2,000 packets a tap | 2.2, 1.7, 1.6 | 1.7, 1.4, 1.7 |
+| Coordinator and 1% killed | 4.9, 6.9, 7.0 | 5.6, 4.7, 5.4 |
+| Its zone paused | 7.5, 7.8, 8.4 | 7.2, 6.9, 8.0 |
+
+**Here the first two closes gained nothing, and may have lost.** Their uploads took 4.7 to 8.4 s in the new runs, and mostly 3.3 to 5.3 in the old. We didn't trace that. The new backlog ends about 20 s sooner, so it may leave more work behind, and that work shares one disk with the uploads.
+The bytes come later, since the table now stands still in each close. The whole list of steps took about 200 s in both.
+
 ## What stands in the way
 
 - **The upload alone takes 1.6 floors.** The last acknowledgement came at 3.2 to 4.5 s, and at 3.6 in the median. That leaves a second for the round and the reader. A tap's core is busy or taken for about 70% of its upload, and [its start and commit](upload-at-full-size.md#what-stands-in-the-way) take 0.3 floors.
@@ -172,4 +195,5 @@ The busy loops share a host of eight cores, so they slow their node less than te
   That close is slower than halfway, and no faster than before. We take the cause to be new connections and the gatherers' queues, but didn't trace it.
 - **A lost zone makes each tap [send most of its file again](faults-at-the-peak.md).** The median tap was done at 7.0 s. Why the last tenth took until 10.6 is not known.
 - **The coordinator is nearly full in a backlog of small files,** at 131 a second on 0.87 of a core. That is 6.6 ms a file, where the mark is 2 ([details](coordinator-at-full-size.md)).
+- **Where nodes share a disk, the closes after a backlog take about ten floors,** as the table above shows.
 - **A full day was not run again,** since that takes 500 machines. The 130 nodes above stand in for it.

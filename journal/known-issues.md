@@ -29,6 +29,7 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | Growth | With fillers, the ledger of 1970-01-01 gains a receipt for each file. Appends with a stray, or of two open files with one filler, aren't compacted. A file that is sent whole again and again costs the square of its copies | [L1004](bugs/L1004.md), [guard-pages](guard-pages.md) |
 | A double count | A followed file's appends part exactly at midnight, one of its days is deleted and only partly sent again, and then a slice comes. This was reasoned, and not seen. A slice of under 100 packets counts again if another tap has refilled one day of its source | [counting-records](counting-records.md), [changed-tests](changed-tests.md) |
 | A missing note | A snapped or redated copy counts twice by the rule, but nobody is told if it is of stray hours, or of a file that release 0.8.0 or 0.9.0 had matched | [counting-records](counting-records.md) |
+| A missing caveat | A capture program that `tap record` doesn't run pauses for under about 3 s, and states no drops | [W1102](bugs/W1102.md) |
 | A missing caveat | A file of a few packets spans the time of a lost one, as a narrow filter of it does | [file-spans](file-spans.md) |
 | A missing caveat | A file that a release before 0.8.0 took has eight or more strays beside a midnight | [H607](bugs/H607.md) |
 | A missing caveat | No scan ever saw a lost file, and its neighbours are quiet | [J304](bugs/J304.md) |
@@ -70,7 +71,7 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | A crash | A simulation once crashed in a library. That could not be repeated, so it has no test | [J25](bugs/J25.md) |
 | Slowness | A whole file of an unlisted tap is looked up against every tap of its time, which costs the coordinator tens of milliseconds beside 300 such taps | [counting-records](counting-records.md#how-the-guard-works) |
 | Slowness | On 2,000 nodes a file costs the coordinator 4 to 14 ms, and a whole pass of its garbage collector can stop it for 0.2 to 0.4 s. A small file that overlaps its tap's large ones in time waits about 0.25 s more | [J19](bugs/J19.md), [coordinator-at-full-size](coordinator-at-full-size.md) |
-| Slowness | On 2,000 nodes a close takes 2 to 3.3 times its floor, 13 s with a scanner in its last files, and 15 s if a zone is lost meanwhile. On 130 machines one straight after a backlog took 3.4 floors. One after a backlog that ends at once has not been run at size | [full-size-close](full-size-close.md), [debts-of-a-close](debts-of-a-close.md) |
+| Slowness | On 2,000 nodes a close takes 2 to 3.3 times its floor, 13 s with a scanner in its last files, and 15 s if a zone is lost meanwhile. On 130 machines one straight after a backlog took 3.4 floors. With 24 nodes on one disk it took 9 to 18 s, no less than before, and bytes came later | [full-size-close](full-size-close.md), [debts-of-a-close](debts-of-a-close.md) |
 | Slowness | A full day's backlog took about twice its limit, and its bytes came 79 s after its publication. A day that is published straight after a backlog keeps about seven layers in a tile (modelled), and nothing merges them later. On the 130 machines no close seems to have used an index, perhaps for lack of room | [full-size-close](full-size-close.md), [table-steps](table-steps.md) |
 | Slowness | A wide question over archived days reads every link, so 30 days of the large site would take minutes (projected) | [reading-through](reading-through.md) |
 | Slowness | Small late files cause far larger writes. With 300 live taps, appends queue at the coordinator, so `--so-far` was 17 s old at the 99th percentile, and the close took 23 s | [large-site](large-site.md), [thousand-machines](thousand-machines.md), [J28](bugs/J28.md), [J31](bugs/J31.md) |
@@ -119,6 +120,7 @@ These have no file of their own.
 - A capture program that is started without the manual's filter records the tap's own uploads, and the watcher doesn't warn of it.
 - For about 3 s after a whole site restarts, `status` can show a sound node as an `empty disk`. After `cluster new-disk`, a node logs nothing to say that it has joined.
 - `health` can call a coordinator that has resigned over a cut link silent, though it runs.
+- A watcher with a tenth of a core sends its files of a few packets again and again before it removes them ([F21](bugs/F21.md)).
 - `cluster wait` takes a node's address, and waits out its time for a machine's name.
 - A file that went as appends and is then sent whole gives its published day a new version with the same counts.
 - Where hypersum was installed from wheels, a missing extra's message speaks of a folder that isn't there.

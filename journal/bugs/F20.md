@@ -12,3 +12,5 @@ Status: one test's clean-up is fixed. No limit has changed.
 | `test_it_serves_on_while_a_real_disk_fails_under_load_and_is_replaced` in `tests/ops/test_many_disks.py` | Twenty uploads took more than 60 s |
 
 - **A fault of the last test:** After that failure it waited for its sending thread before it told it to stop, and so ran on to its limit of 600 s. It now tells it first.
+
+Somebody who didn't write the change has read it, and found the test as strict. Only the order of the clean-up changed.
