@@ -149,11 +149,12 @@ def main() -> None:
         _unwind_at_signals()
     if command != "node":  # Its event loop does that.
         wake_at_signals()
+    output = sys.stdout  # At a closed pipe, typer puts one in its place whose `flush` hides the error.
     try:
         try:
             make_app(command)(prog_name="hypersum")
         finally:
-            sys.stdout.flush()  # Here a full disk can still change the exit status.
+            output.flush()  # Here a full disk can still change the exit status.
     except (HypersumError, OSError) as error:
         if isinstance(error, OSError) and error.filename:
             note(f"hypersum: {error.filename}: {error.strerror}")
