@@ -126,6 +126,6 @@ At first a bare member could still join the real catalog. The run with real moun
 
 ### What remains
 
-- The first start under 0.11.0 takes the folder that it finds, if that has served. So upgrade with the disks mounted.
-- A copy of the whole device, as by `dd` or a snapshot, is the same folder, and counts as an old disk. So does a copy with an equal inode where the file system keeps no times of birth, or on a disk that was formatted in the same second ([Y1110](bugs/Y1110.md)), until it is declared.
-- A new node that starts on a bare folder while all others run serves there. Its disk is refused when it is mounted later, and the log says to mount the old one.
+- The first start under 0.11.0 takes the folder that it finds, if that has served and `/etc/fstab` lists no missing mount ([N1203](bugs/N1203.md)). So upgrade with the disks mounted.
+- A copy of the whole device, as by `dd` or a snapshot, is the same folder, and counts as an old disk. Before Linux 6.9, so does a copy with an equal inode where the file system keeps no times of birth, or on a disk that was formatted in the same second ([Y1110](bugs/Y1110.md)), until it is declared.
+- A new node that starts on a bare folder while all others run serves there, unless `/etc/fstab` lists its disk. Its disk is refused when it is mounted later, and the log says to mount the old one.

@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -76,6 +77,27 @@ def test_a_word_under_a_real_mount_lets_no_node_in(start_cluster):
     health(*store, code=1, shows=lambda done: "folder of 3 is empty or unmounted" in done.out)
     wait_for(lambda: "lacks the mount that node 3 had" in node.log.read_text(), "it says why")
     assert not has_served(Path(node.dir))
+
+
+@pytest.mark.parametrize("hidden", ["nothing", "older data"])
+def test_a_node_leaves_a_bare_mount_point_of_its_fstab_untouched(start_cluster, tmp_path, hidden):
+    stop([(node := start_cluster(1).nodes[0]).pid])
+    if hidden == "nothing":
+        unmount(node)
+    (fstab := tmp_path / "fstab").write_text(f"UUID=1 {node.dir} ext4 nofail\n")
+    before = {path: path.stat().st_mtime_ns for path in Path(node.dir).rglob("*")}
+    script = (
+        "import pathlib, runpy; from hypersum.node import seat;"
+        f"seat.FSTAB = pathlib.Path({str(fstab)!r}); runpy.run_module('hypersum', run_name='__main__')"
+    )
+    words = node.command[node.command.index("node") :]
+    pid = spawn([sys.executable, "-c", script, *words], node.log)
+    try:
+        wait_for(lambda: has_ended(pid), "it refuses to start")
+    finally:
+        stop([pid])
+    assert f"lists a disk at {node.dir}, which isn't mounted" in node.log.read_text()
+    assert {path: path.stat().st_mtime_ns for path in Path(node.dir).rglob("*")} == before
 
 
 def test_every_process_of_a_node_follows_once_it_has_got_its_word(start_cluster):

@@ -2,12 +2,14 @@
 
 import asyncio
 import shutil
+from contextlib import nullcontext
+from unittest.mock import patch
 
 import pytest
 
 from hypersum.errors import HypersumError
 from hypersum.node.label import declare_new
-from hypersum.node.seat import seat_of
+from hypersum.node.seat import require_mounted, seat_of
 from hypersum.protocol import api
 from hypersum.protocol.api.nodes import Seat
 from tests.placement.disks import until_exact
@@ -135,6 +137,36 @@ def test_a_folder_lies_deeper_without_its_mount(tmp_path, mounted, bare):
     assert seat(bare).lacks_mount_of(seat(mounted)) and not seat(mounted).lacks_mount_of(seat(bare))
     # systemd binds a service's folder onto itself, and a start without systemd does not.
     assert not seat([]).lacks_mount_of(seat(["{0} {0}"]))
+
+
+@pytest.mark.parametrize(
+    ("listed", "mounts", "may_start"),
+    [
+        ("UUID=1 {} ext4 defaults", [], False),
+        ("UUID=1\t{}/  ext4 nofail,noauto 0 2", [], False),
+        ("UUID=1 {}/data ext4 defaults", [], False),
+        ("UUID=1 {} ext4 defaults", ["{0} {0}"], False),  # As systemd binds it.
+        ("UUID=1 {} ext4 defaults", ["/ {}/data"], False),
+        ("UUID=1 {} ext4 defaults", ["/ {}"], True),
+        ("UUID=1 {} ext4 defaults", ["/ {}", "/data {}/data"], True),
+        ("/srv/big {} none bind", ["/srv/big {}"], True),
+        ("{0} {0} none bind", ["{0} {0}"], True),
+        ("#UUID=1 {} ext4 defaults", [], True),
+        ("UUID=1 {}/other ext4 defaults", [], True),
+    ],
+)
+@pytest.mark.parametrize("by", ["a disk", "link"])
+def test_no_node_starts_without_a_mount_that_its_machine_lists(tmp_path, listed, mounts, may_start, by):
+    """It needs no catalog, so it holds at a first start too (N1203)."""
+    (point := tmp_path / "a disk").mkdir()
+    (tmp_path / "link").symlink_to(point)
+    text = str(point).replace(" ", r"\040")
+    fstab, table = tmp_path / "fstab", tmp_path / "mountinfo"
+    fstab.write_text(f"UUID=0 / ext4 defaults\n\nodd\n/swap none swap sw\n{listed.format(text)}\n")
+    table.write_text("".join(f"1 1 0:1 {one.format(text)} rw\n" for one in ["/ /", *mounts]))
+    refusal = nullcontext() if may_start else pytest.raises(HypersumError, match="isn't mounted")
+    with patch.multiple("hypersum.node.seat", FSTAB=fstab, MOUNTS=table), refusal:
+        require_mounted(tmp_path / by / "data")
 
 
 @pytest.mark.parametrize("has_served", [False, True])

@@ -1,6 +1,7 @@
 """Only the folder that the catalog lists, or one with a newer word, is a node's disk. No mount shows it."""
 
 import asyncio
+import errno
 import shutil
 from unittest.mock import patch
 
@@ -11,7 +12,7 @@ from hypersum.control.state.machine import MIGRATING
 from hypersum.control.state.tables import MEMBERS
 from hypersum.errors import HypersumError
 from hypersum.node.label import NEW_DISK_FILE, declare_new
-from hypersum.node.tenure import place_of
+from hypersum.node.tenure import are_one_place, place_of
 from hypersum.plan import records
 from hypersum.protocol import api
 from hypersum.store.catalog import seal
@@ -111,6 +112,43 @@ def test_a_replaced_disk_waits_though_it_was_formatted_with_its_successor(tmp_pa
         run(scenario, tmp_path)
 
 
+@pytest.mark.parametrize("was_noted", [True, False], ids=["noted", "from a kernel without UUIDs"])
+def test_a_copy_onto_a_disk_that_was_formatted_in_the_same_second_takes_nothing(tmp_path, was_noted):
+    knows_uuids = was_noted
+
+    def like_mkfs(folder):
+        return "all alike" + f"+{place_of(folder)}" * knows_uuids
+
+    async def scenario(site):
+        nonlocal knows_uuids
+        with patch("hypersum.server.node.place_of", like_mkfs):
+            machine = await site_with("a copy", site)
+            site.stop(*site.machines)
+            knows_uuids = True
+            await site.start(*site.machines)
+            await asyncio.sleep(15)
+            assert not await waiting(site)
+            await reboot(site, machine)
+            await assert_takes_nothing(site, machine)
+            await reboot(site, machine)
+            assert not await waiting(site) and machine.host.node.follower.heartbeat
+
+    run(scenario, tmp_path)
+
+
+def test_only_a_folder_that_is_dated_in_whole_seconds_goes_by_its_uuid_too(tmp_path):
+    def place(birth_ns, uuid):
+        with (
+            patch("hypersum.node.tenure._statx", return_value=(2, 9, birth_ns)),
+            patch("fcntl.ioctl", side_effect=[uuid or OSError(errno.ENOTTY, "an old kernel")]),
+        ):
+            return place_of(tmp_path)
+
+    assert not are_one_place(place(0, b"a"), place(0, b"b"))
+    assert are_one_place(place(0, b"a"), place(0, b"a")) and are_one_place(place(0, b"a"), place(0, None))
+    assert place(5, b"a") == place(5, b"b")
+
+
 def unknowable(why):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"N1203: {why}")
 
@@ -121,7 +159,7 @@ async def assert_takes_nothing(site, machine):
     assert machine.blobs() == held
 
 
-@unknowable("no earlier release noted which folder it had")
+@unknowable("with no line in fstab, it is just what the disk of a node that had been off is")
 def test_nor_does_older_data_under_the_mount_at_the_first_start_of_this_release(tmp_path):
     async def scenario(site):
         machine = await site_with("a copy", site)
@@ -136,7 +174,7 @@ def test_nor_does_older_data_under_the_mount_at_the_first_start_of_this_release(
     run(scenario, tmp_path)
 
 
-@unknowable("it is just what a new node without a disk of its own is")
+@unknowable("with no line in fstab, it is just what a new node without a disk of its own is")
 def test_nor_does_a_new_node_whose_disk_has_never_been_mounted(tmp_path):
     async def scenario(site):
         await site.found("aaa")

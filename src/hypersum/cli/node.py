@@ -60,7 +60,7 @@ def node(
     from hypersum.deploy.addresses import member_at
     from hypersum.deploy.cores import usable_cores
     from hypersum.deploy.service import notify_ready
-    from hypersum.node.seat import seat_of
+    from hypersum.node.seat import require_mounted, seat_of
     from hypersum.protocol.config import ClusterConfig, host_of, load
     from hypersum.server import logs
     from hypersum.store.room import volume_of
@@ -90,6 +90,7 @@ def node(
         words = ["--config", str(config), "--zone", zone, "--listen", host, "--machine", me.machine]
         words += ["--shared-disk"] * shared_disk
         return disks.serve(parts, words + [f"--also-named={name}" for name in also_named or ()])
+    require_mounted(folder)
     if part:
         disks.keep_place(folder, int(place))
 

@@ -28,7 +28,7 @@ from hypersum.deploy.setup import CLIENT_FILE, CONFIG_FILE
 from hypersum.errors import HypersumError
 from hypersum.etcd import process as etcd_process
 from hypersum.node.label import declare_new, has_served, read_label, remedies, word_in
-from hypersum.node.tenure import place_of
+from hypersum.node.tenure import are_one_place, place_of
 from hypersum.paths import exists, real_path
 from hypersum.protocol import api
 from hypersum.protocol.config import (
@@ -140,7 +140,7 @@ def _require_disks(directory: Path, folders: list[Path]) -> None:
     for folder in folders:
         if not (word_in(folder) or has_served(folder)):
             raise HypersumError(f"{folder} is empty, though its node had a disk: {remedies(folder)}")
-        if (tenure := read_label(folder, None).tenure) and tenure.place != place_of(folder):
+        if (tenure := read_label(folder, None).tenure) and not are_one_place(tenure.place, place_of(folder)):
             copies.append(folder)
     if not exists(noted) or noted.read_bytes() != place:
         for folder in copies:

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from hypersum.errors import Unavailable
 from hypersum.node.label import NEW_DISK_FILE, Disk, copy_refusal, read_label, word_in, write_label
 from hypersum.node.signing import proof_in
+from hypersum.node.tenure import are_one_place
 from hypersum.protocol.api.nodes import Tenure, Title
 from hypersum.protocol.messages import Echo, Heartbeat
 from hypersum.protocol.view import Grant, Tokens, View, revocations_in
@@ -38,7 +39,8 @@ class DiskMemory:
         if self.disk.copy_of == node:
             raise copy_refusal(folder, node)
         if not (tenure := self.disk.tenure) or tenure.place != place:
-            self.disk = replace(self.disk, tenure=(tenure := Tenure(place, time.time())), word_s=0)
+            since_s = tenure.since_s if tenure and are_one_place(tenure.place, place) else time.time()
+            self.disk = replace(self.disk, tenure=(tenure := Tenure(place, since_s)), word_s=0)
         self.tenure = tenure
         self._word_s = self._given_s = 0.0  # The date that its word counts from, and the one in its file.
         self.take_word()

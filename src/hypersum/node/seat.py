@@ -4,30 +4,56 @@ Nothing inside a folder can tell: it may hold an older copy of the disk, or a wo
 So the catalog keeps each node's *seat*, which is how its folder was mounted. See journal/empty-disks.md.
 """
 
-import re
+import os
 from collections.abc import Iterable
 from pathlib import Path
 
 from hypersum.capture.names import text_of
+from hypersum.errors import HypersumError
 from hypersum.node.label import incarnation_of
-from hypersum.paths import real_path
+from hypersum.paths import ABSENT, real_path, stat_of, unescaped_path
 from hypersum.protocol.api.nodes import Member, Seat
 
-MOUNTS = Path("/proc/self/mountinfo")
+MOUNTS, FSTAB = Path("/proc/self/mountinfo"), Path("/etc/fstab")
 
 
 def seat_of(folder: Path, mounts: Path = MOUNTS) -> Seat:
     """Return how the folder is mounted now. It need not exist yet."""
     real, places = real_path(folder), dict[int, str]()
     for line in mounts.read_text(errors="surrogateescape").splitlines():
-        root, point = (Path(re.sub(r"\\([0-7]{3})", _unescaped, text)) for text in line.split(" ")[3:5])
+        root, point = map(unescaped_path, line.split(" ")[3:5])
         if real.is_relative_to(point):  # A later mount at one point hides the earlier.
             places[len(real.parts) - len(point.parts)] = text_of(root / real.relative_to(point))
     return Seat(text_of(folder.absolute()), *min(places.items(), default=(0, "")))
 
 
-def _unescaped(octal: re.Match[str]) -> str:
-    return chr(int(octal[1], 8))
+def require_mounted(folder: Path) -> None:
+    """Refuse a folder at or below a mount point that the machine lists, and that has nothing mounted.
+
+    Before a node's first start the catalog has no seat for it, and this list is the only sign of its disk.
+    """
+    try:
+        lines = [os.fsdecode(line).split() for line in FSTAB.read_bytes().splitlines()]
+    except (*ABSENT, PermissionError):
+        return
+    entries = (map(unescaped_path, line[:2]) for line in lines if line[1:] and not line[0].startswith("#"))
+    points = {point for source, point in entries if point.is_absolute() and point not in (source, Path("/"))}
+    # No other mount point is looked at, since it may hang.
+    for path in folder.absolute(), real_path(folder):
+        for point in sorted(points.intersection([path, *path.parents])):
+            if _is_bare(real_path(point)):
+                raise HypersumError(
+                    f"{FSTAB} lists a disk at {point}, which isn't mounted, and would hide what is stored in "
+                    f"{folder}: mount it, or to go on without it, take its line out"
+                )
+
+
+def _is_bare(point: Path) -> bool:
+    """Whether it is a plain folder of its parent's disk. systemd may have bound that onto itself."""
+    if not (own := stat_of(point)):
+        return True
+    inner, outer = (Path(seat_of(one, MOUNTS).inner) for one in (point, point.parent))
+    return own.st_dev == point.parent.stat().st_dev and inner == outer / point.name
 
 
 def lacks_mount_of(member: Member, old: Member) -> bool:

@@ -6,6 +6,7 @@ See journal/empty-disks.md.
 """
 
 import ctypes
+import fcntl
 import os
 import struct
 from collections.abc import Iterable
@@ -18,15 +19,33 @@ from hypersum.protocol.api.nodes import Member, Title
 
 _AT_FDCWD, _STATX_INO, _STATX_BTIME = -100, 0x100, 0x800
 _STATX = struct.Struct("=32xQ40xqI164x")  # The inode, and its birth in seconds and nanoseconds.
+_FS_IOC_GETFSUUID, _UUID_BYTES = 0x80111500, 17  # Its length comes first.
 
 
 def place_of(folder: Path) -> str:
     """Name a folder by its time of birth, which no copy has and no reboot changes, or else by its inode.
 
     Devices are renumbered, and so are the ids of file systems such as XFS, and an overlay's inodes.
+    `mkfs` dates a disk's root in whole seconds, so there the file system's UUID follows, if Linux gives it.
     """
     inode, *birth = _statx(folder)
-    return xxh3_64_hexdigest(repr(birth if any(birth) else inode).encode())
+    place = xxh3_64_hexdigest(repr(birth if any(birth) else inode).encode())
+    return place if birth[1] or not (uuid := _uuid_of(folder)) else f"{place}+{uuid}"
+
+
+def are_one_place(place: str, other: str) -> bool:
+    """A UUID counts only if both have one, since kernels before 6.9 give none."""
+    return all(one == two for one, two in zip(place.split("+"), other.split("+"), strict=False))
+
+
+def _uuid_of(folder: Path) -> str:
+    descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        return xxh3_64_hexdigest(fcntl.ioctl(descriptor, _FS_IOC_GETFSUUID, bytes(_UUID_BYTES)))
+    except OSError:
+        return ""
+    finally:
+        os.close(descriptor)
 
 
 def _statx(folder: Path) -> tuple[int, ...]:
@@ -39,10 +58,12 @@ def _statx(folder: Path) -> tuple[int, ...]:
 def is_elsewhere(member: Member, old: Member) -> bool:
     """Whether it is known to have another folder than `old`. Release 0.10.0 didn't note that.
 
-    Disks that were formatted in one second can have one place. The one that was replaced is the older.
+    A device and its image have one place. If one has replaced the other, that one is the older.
     """
     own, listed = member.tenure, old.tenure
-    return bool(own and listed and (own.place != listed.place or own.since_s < listed.since_s))
+    if not (own and listed):
+        return False
+    return own.since_s < listed.since_s or not are_one_place(own.place, listed.place)
 
 
 def since_s(old: Member) -> float:
