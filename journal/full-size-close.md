@@ -183,8 +183,23 @@ Each ran three times on a fresh machine of 32 cores, where all nodes share one d
 | Coordinator and 1% killed | 4.9, 6.9, 7.0 | 5.6, 4.7, 5.4 |
 | Its zone paused | 7.5, 7.8, 8.4 | 7.2, 6.9, 8.0 |
 
-**Here the first two closes gained nothing, and may have lost.** Their uploads took 4.7 to 8.4 s in the new runs, and mostly 3.3 to 5.3 in the old. We didn't trace that. The new backlog ends about 20 s sooner, so it may leave more work behind, and that work shares one disk with the uploads.
+**Here the first two closes gained nothing, and may have lost.** Their uploads took 4.7 to 8.4 s in the new runs, and mostly 3.3 to 5.3 in the old.
 The bytes come later, since the table now stands still in each close. The whole list of steps took about 200 s in both.
+
+To tell the disk from the code, the steps `start floor:equal backlog close:equal wait:3 close:equal bytes verify` ran again with `--dir /dev/shm`. The backlog's time is its files over their rate.
+
+| Seconds in memory, in the runs' order | `86c66224` | `c5a8843d` |
+| --- | --- | --- |
+| Backlog | 23, 20, 22 | 12, 13, 11 |
+| The slower of the two closes | 11.0, 9.3, 6.7 | **11.7, 11.1, 10.6** |
+| The longer wait after a last acknowledgement | 1.3, 3.6, 4.2 | **8.3, 6.7, 7.9** |
+| The quicker close | 5.3, 4.4, 5.0 | 3.4, 3.7, 3.0 |
+| The slower of their uploads | 9.6, 5.7, 3.5 | 3.4, 4.4, 2.7 |
+| Then until bytes can be read | 10.0, 7.7, 12.1 | 16.4, 13.6, 12.0 |
+| CPU of the whole run | 1,620, 1,310, 1,370 | 1,380, 1,360, 1,180 |
+
+Without the disk the uploads are no slower, and nor is the quicker close, so we put those losses down to the shared disk. The longer round remains. The backlog is acknowledged about 10 s sooner for the same CPU, so the close after it has more left to add.
+From the backlog's start to the end of the slower close, the old code took 29 to 34 s and the new 21 to 24.
 
 ## What stands in the way
 
