@@ -4,13 +4,14 @@ import re
 import shutil
 from contextlib import suppress
 from types import SimpleNamespace
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 from msgspec.structs import replace
 
 from hypersum.archive import copying
 from hypersum.archive.choosing import choose, withdraw
+from hypersum.archive.leaving import withdraw_wrong
 from hypersum.archive.reading import Archive, Undecided
 from hypersum.control.calls import archive_records
 from hypersum.errors import HypersumError, Refused
@@ -284,6 +285,57 @@ def test_an_entry_that_was_never_written_costs_no_chosen_life(site, home, killed
     choose(Archive(life_of(home)), DAY)
     delete(site, "--wrong")
     assert cells_of(home, DAY) == right
+    assert not cron(site, home).err and cells_of(home, DAY) == right
+
+
+def archive_a_wrong_life(site, home):
+    """Return the cells of the life that it has come from."""
+    right = site.send(DAY, 1)
+    site.archive(DAY, home, expire_here=True)
+    delete(site)
+    site.take_back(DAY, home)
+    site.send(DAY, 2)
+    cron(site, home)
+    return right
+
+
+@pytest.mark.parametrize("is_killed", [False, True], ids=["ends", "killed"])
+@pytest.mark.parametrize("moment", ["announcing", "put_entry"])
+@pytest.mark.parametrize("chooses", ["before the run", "during it"])
+def test_nor_does_a_run_that_the_deletion_overtakes(site, home, chooses, moment, is_killed):
+    class Killed(BaseException):
+        pass
+
+    def overtaken(*arguments):
+        chooses == "during it" and choose(Archive(life_of(home)), DAY)
+        delete(site, "--wrong")
+        assert cells_of(home, DAY) == right
+        return step(*arguments)
+
+    right = archive_a_wrong_life(site, home)
+    chooses == "before the run" and choose(Archive(life_of(home)), DAY)
+    site.send(DAY, 3)
+    with patch.object(Archive, "put_entry", Mock(side_effect=Killed) if is_killed else Archive.put_entry):
+        step = getattr(Archive, moment)
+        with patch.object(Archive, moment, overtaken), suppress(Killed):
+            site.archive(DAY, home)
+    assert len(Archive(home).entries_of(DAY)) == 3 - is_killed and cells_of(home, DAY) == right
+    assert not cron(site, home).err and cells_of(home, DAY) == right
+
+
+def test_nor_does_a_deletion_that_is_killed_between_its_verdicts(site, home):
+    class Killed(BaseException):
+        pass
+
+    def put_and_die(*arguments, put_verdict=Archive.put_verdict):
+        put_verdict(*arguments)
+        raise Killed
+
+    right = archive_a_wrong_life(site, home)
+    choose(Archive(life_of(home)), DAY)
+    site.call(api.Delete(DAY, wrong=True))
+    with patch.object(Archive, "put_verdict", put_and_die), pytest.raises(Killed):
+        withdraw_wrong(site.client, site.call(api.GetHome()), [DAY])
     assert not cron(site, home).err and cells_of(home, DAY) == right
 
 

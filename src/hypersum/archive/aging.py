@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from hypersum.archive.deleting import deleting
 from hypersum.archive.entries import Entry, Word, cluster_of
-from hypersum.archive.reading import BLOBS, ENTRIES, MENDED, VERDICTS, Archive, roots_of
+from hypersum.archive.reading import BLOBS, COMING, ENTRIES, MENDED, VERDICTS, Archive, roots_of
 from hypersum.archive.thinning import Thinner, can_thin, is_thinned
 from hypersum.errors import NotFound
 from hypersum.plan import pages, records
@@ -70,7 +70,7 @@ def remove(archive: Archive, day: str, cluster: str, pool: Executor) -> None:
         else:  # With what killed runs have left.
             _delete_blobs(archive, archive.present(day), pool)
         _delete_names(archive, own)
-    for folder in ENTRIES, VERDICTS:  # What is left of the entries is their fences.
+    for folder in COMING, ENTRIES, VERDICTS:  # What is left of the entries is their fences.
         names = (name for name in archive.objects.names(folder) if name.startswith(f"{day}_{cluster}-"))
         list(pool.map(archive.objects.delete, [f"{folder}/{name}" for name in names]))
     archive.sync(day)

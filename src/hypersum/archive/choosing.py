@@ -1,6 +1,6 @@
 """Writes the operator's word on a day's lives into an archive. See journal/archive-lives.md."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 
 from hypersum.archive.entries import Entry, Word, entry_of, trunk_of
@@ -59,21 +59,31 @@ def set_aside_wrong(
 ) -> list[str]:
     """Tell an archive which of a day's lives the operator has deleted as wrong, and return those.
 
-    With `coming`, only that entry is set aside. It may never be written, so it is no reason to hide another.
+    An entry that is `coming` may never be written, so the others are judged without it.
     """
-    found = _unheard(archive, day, sorted([*entries, coming]) if coming else entries)
-    if coming and coming not in found:
-        return []
-    spared = [one for one in found if _is_spared(archive, one, found)]
-    for entry in spared:
+    found = _unheard(archive, day, entries)
+    for entry in [one for one in found if _is_spared(archive, one, found)]:
         archive.put_verdict(entry, Word.CHOSEN, found.pop(entry))
-    found = {entry: said_ms for entry, said_ms in found.items() if coming in (None, entry)}
+    lives = _set_aside(archive, day, entries, found)
+    if coming and coming in (found := _unheard(archive, day, sorted([*entries, coming]))):
+        lives += _set_aside(archive, day, entries, {coming: found[coming]})
+    return list(dict.fromkeys(lives))
+
+
+def _set_aside(
+    archive: Archive, day: api.HeldDay, entries: Collection[Entry], found: Mapping[Entry, int]
+) -> list[str]:
     has_later = bool(found and entry_of(day))
     replaced = {one.said_ms for one in day.wrong if one.is_replaced or has_later}
     for entry, said_ms in found.items():
-        word = Word.DELETED if said_ms in replaced else Word.WITHDRAWN
+        last = (
+            verdict for one in entries for verdict in archive.verdicts_on(one)[-1:] if one.life != entry.life
+        )
         # Only a life that is passed over doesn't hide the one that it came from.
-        archive.put_verdict(entry, Word.PASSED if spared else word, said_ms)
+        if any(one.word == Word.CHOSEN and one.number >= said_ms > 0 for one in last):
+            archive.put_verdict(entry, Word.PASSED, said_ms)
+        else:
+            archive.put_verdict(entry, Word.DELETED if said_ms in replaced else Word.WITHDRAWN, said_ms)
     return [entry.life for entry in found]
 
 

@@ -179,13 +179,21 @@ def copy_days(
 
 
 def _is_overtaken(
-    cluster: Cluster, archive: Archive, day: api.HeldDay, entries: list[Entry], outcome: Outcome
+    cluster: Cluster,
+    archive: Archive,
+    day: api.HeldDay,
+    entries: list[Entry],
+    outcome: Outcome,
+    coming: Entry | None = None,
 ) -> bool:
     """Return whether the day has been deleted as wrong during this run, and tell the archive if so."""
     [latest] = cluster.call(api.ListVersions(only=day.day), busy_s=120)
-    late = set_aside_wrong(archive, latest, entries)
+    if is_news := {one.said_ms for one in latest.wrong} != {one.said_ms for one in day.wrong}:
+        # The deletion has written its own verdicts, and a choice may have come before it.
+        entries = sorted({*entries, *archive.all_entries(fresh=True).get(day.day, ())})
+    late = set_aside_wrong(archive, latest, entries, coming)
     outcome.set_aside += late
-    return bool(late) or {one.said_ms for one in latest.wrong} != {one.said_ms for one in day.wrong}
+    return bool(late) or is_news
 
 
 def _why_refused(archive: Archive, day: str, entries: list[Entry]) -> str:
@@ -289,7 +297,7 @@ def _copy(
         outcome.copied_bytes += len(msgspec.json.encode(version))
         # A deletion either comes before this question or sees the announcement, whenever the run is killed.
         with archive.announcing(version, life) as coming:
-            _is_overtaken(cluster, archive, day, [*entries, coming], outcome)
+            _is_overtaken(cluster, archive, day, entries, outcome, coming)
             entry = archive.put_entry(version, life, entries, day.at_ms)
         return confirmed(archive, entry, pool)
 
