@@ -33,5 +33,5 @@ A tester broke it in eight ways, Y1101 to Y1108. The worst was one more guess: a
 - A script that corrects a day needs `--wrong`. Without it the day expires, and the files are refused with a message, so nothing is lost.
 - `delete` must run where the home can be read, and takes as long as reading the day.
 - Each run reads the lists of every day that the cluster still has, to see that their blobs are there. With nothing to copy, a run over 100 small days in a folder took 1.3 s of CPU, against 0.5 s for 0.10.0 (three runs each). Large days and buckets were not timed. A list that is there and can't be read, as in cold storage, fails no plain run.
-- An archive other than the home serves a wrong day until its next run. An archive that nobody has changed can only answer as before.
+- An archive that `delete --wrong` can't write to serves a wrong day until its next run, since one that nobody has changed can only answer as before ([L1302](bugs/L1302.md)).
 - An archive's list of taps is that of its last run, and one that only 0.9.0 or earlier wrote has none ([K1085](bugs/K1085.md)).

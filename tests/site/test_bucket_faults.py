@@ -17,7 +17,7 @@ from hypersum.client.net.threads import meanwhile
 from hypersum.errors import Unavailable
 from hypersum.protocol import api
 from hypersum.server import archived
-from tests.client.commands import cells_of, wait_for
+from tests.client.commands import cells_of, run, wait_for
 from tests.site.archives import Site, is_sound
 from tests.site.programs import needs
 
@@ -102,6 +102,19 @@ def test_an_object_that_is_refused_fails_its_day_and_a_bucket_that_is_fails_the_
     faults.append(lambda _: "refuse")
     with pytest.raises(ArchiveFailure):
         archive.version(entry)
+
+
+def test_keys_that_cannot_delete_archive_and_withdraw_a_day_all_the_same(site, faults):
+    day, url = "2026-09-20", "s3://traffic/write-once"
+    faults.append(lambda data: data.startswith((b"DELETE ", b"POST ")) and "refuse")
+    for seed in 1, 2:
+        site.send(day, seed)
+        run("archive", day, "--to", url, "--store", site.store)
+    assert len(Archive(url).announced()) == 2
+    assert url not in run("delete", day, "--wrong", "--store", site.store).err
+    assert Archive(url).is_withdrawn(day)
+    cells = site.send(day, 3)
+    assert not site.archive(day, url).warning and cells_of(url, day) == cells
 
 
 @pytest.mark.parametrize("method", [b"GET", b"PUT"])

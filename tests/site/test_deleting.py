@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from hypersum.archive import copying
 from hypersum.archive.choosing import choose, withdraw
 from hypersum.archive.leaving import withdraw_wrong
+from hypersum.archive.objects import ArchiveFailure, FolderObjects
 from hypersum.archive.reading import Archive, Undecided
 from hypersum.control.calls import archive_records
 from hypersum.errors import HypersumError, Refused
@@ -20,7 +21,7 @@ from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.manifest import Part
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api
-from tests.client.commands import cells_of, run
+from tests.client.commands import Traffic, cells_of, run
 from tests.site.archives import Site, is_sound, undecided_lives
 from tests.support.site.archive_damage import lose, tile_blobs
 
@@ -134,6 +135,78 @@ def test_a_wrong_day_leaves_the_home_at_once_and_another_archive_at_its_next_run
     right = site.send(DAY, 1)
     for place in home, second:
         assert not cron(site, place).err and cells_of(place, DAY) == right
+
+
+@pytest.mark.parametrize("has_home", [False, True])
+def test_it_leaves_at_once_every_archive_that_the_command_can_reach(site, home, tmp_path, has_home):
+    cells = site.send(DAY, 1)
+    run("archive", "all", "--to", home, *["--expire-here"] * has_home, "--store", site.store)
+    run("archive", "all", "--to", tmp_path / "mis/typed", "--store", site.store, code=1)
+    for place in (second := tmp_path / "second"), (away := tmp_path / "away"):
+        cron(site, place)
+    site.restart(lambda _: None)
+    disk = away.rename(tmp_path / "disk")
+    away.mkdir()
+    [line] = delete(site, "--wrong").err.splitlines()
+    assert f"{away} may serve" in line and not list(away.iterdir()) and cells_of(disk, DAY) == cells
+    assert Archive(home).is_withdrawn(DAY) and Archive(second).is_withdrawn(DAY)
+    cron(site, disk.rename(away))
+    assert Archive(away).is_withdrawn(DAY)
+
+
+def test_but_it_writes_in_no_other_users_folder(site, home):
+    site.send(DAY, 1)
+    cron(site, home)
+    site.call(api.Delete(DAY, wrong=True))
+    with patch("os.geteuid", return_value=home.stat().st_uid + 1):
+        assert "another user" in str(dict(withdraw_wrong(site.client, None, [DAY]))[str(home)])
+    assert not (home / "verdicts").exists()
+
+
+def test_the_command_fails_until_the_home_has_heard_and_names_what_ends_that(site, home):
+    site.send(DAY, 1)
+    site.archive(DAY, home, expire_here=True)
+    disk = home.rename(home.with_name("disk"))
+    assert "until `hypersum archive` has run" in delete(site, "--wrong", code=1).err and not is_kept(site)
+    disk.rename(home)
+    assert f"archive {DAY} --withdraw" in delete(site, "--wrong", code=1).err
+    cron(site, home)
+    assert Archive(home).is_withdrawn(DAY)
+
+
+@pytest.mark.parametrize("why", ["lacks", "mounted", "hasn't ended", "stray", "in its place"])
+def test_a_dry_run_is_refused_as_the_command_is(today, site, home, why):
+    day = {"hasn't ended": today, "stray": "1970-01-01"}.get(why, DAY)
+    if why == "stray":
+        site.client.upload("tap1", "file", with_a_stray(Traffic(DAY, 300, 1).pcap()))
+        site.publish(day)
+    else:
+        site.send(day, 1)
+    site.send(NEXT, 1)
+    site.archive(NEXT if why == "lacks" else day, home, expire_here=True)
+    if why == "mounted":
+        shutil.rmtree(home / "id")
+    if why == "in its place":
+        withdraw(Archive(home), DAY)
+    before = sorted(home.rglob("*"))
+    assert why in delete(site, "--dry-run", days=day, code=1).err and sorted(home.rglob("*")) == before
+    delete(site, days=day, code=1)
+    assert is_kept(site, day)
+
+
+def with_a_stray(pcap):
+    return pcap[:24] + bytes(4) + pcap[28:]
+
+
+def test_announcements_that_stayed_go_with_their_day(site, home):
+    site.send(DAY, 1)
+    with patch.object(FolderObjects, "delete", side_effect=ArchiveFailure("these keys can't delete")):
+        site.archive(DAY, home, expire_here=True)
+    assert Archive(home).announced()
+    delete(site)
+    site.send_today()
+    site.set_policy(keep_archived_days=1)
+    assert site.archive(DAY, home).removed and not list(home.glob(f"*/{DAY}_*"))
 
 
 def test_of_a_choice_and_a_deletion_the_later_stands(site, home):
@@ -335,7 +408,7 @@ def test_nor_does_a_deletion_that_is_killed_between_its_verdicts(site, home):
     choose(Archive(life_of(home)), DAY)
     site.call(api.Delete(DAY, wrong=True))
     with patch.object(Archive, "put_verdict", put_and_die), pytest.raises(Killed):
-        withdraw_wrong(site.client, site.call(api.GetHome()), [DAY])
+        list(withdraw_wrong(site.client, site.call(api.GetHome()), [DAY]))
     assert not cron(site, home).err and cells_of(home, DAY) == right
 
 

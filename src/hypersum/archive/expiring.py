@@ -65,6 +65,17 @@ def require_present(archive: Archive, home: api.Home) -> None:
         )
 
 
+def why_stray(cluster: Cluster, snapshot: Snapshot) -> str:
+    receipts = (one for one in receipts_of(snapshot, cluster.part) if one.hours)
+    is_stray = sum(1 if one.is_stray else -1 for one in receipts) > 0
+    return "it has mostly stray times, and once expired would refuse the next file that has one" * is_stray
+
+
+def why_outdone(archive: Archive, entry: Entry) -> str:
+    is_outdone = entry not in archive.standing({entry, *archive.all_entries().get(entry.day, ())})
+    return "the archive has a later entry or life in its place, which its readers get" * is_outdone
+
+
 class Expiry:
     def __init__(
         self,
@@ -135,13 +146,7 @@ class Expiry:
             return f"no archive has been chosen for days to expire into. If this is the one, {_CHOOSE}"
         if self.lost and not for_room:  # Only a run is told of a rule that removes old days, and it warns.
             return f"this archive has lost {self.lost[0]}, which had expired into it"
-        if self._is_stray(snapshot):
-            return "it has mostly stray times, and once expired would refuse the next file that has one"
-        return ""
-
-    def _is_stray(self, snapshot: Snapshot) -> bool:
-        receipts = (one for one in receipts_of(snapshot, self._cluster.part) if one.hours)
-        return sum(1 if one.is_stray else -1 for one in receipts) > 0
+        return why_stray(self._cluster, snapshot)
 
     def why_taps_wait(self, day: api.HeldDay) -> str:
         if self._chosen or not day.is_kept_by_taps:
@@ -164,8 +169,8 @@ class Expiry:
         """Let a day expire into an entry that has just been read back, or return why it stays."""
         archive, day = self._archive, version.day
         assert self._home
-        if entry not in archive.standing({entry, *archive.all_entries().get(day, ())}):
-            return "the archive has a later entry or life in its place, which its readers get"
+        if reason := why_outdone(archive, entry):
+            return reason
         archive.sync(day)
         require_present(self._archive, self._home)  # Its disk may have gone during this run.
         files = _files_of(archive, entry)

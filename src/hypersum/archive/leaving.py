@@ -1,11 +1,14 @@
-"""What `delete` does in the home archive: it reads a day back before it goes, or withdraws a wrong one."""
+"""What `delete` does in archives: it reads a day back from the home, or withdraws a wrong one from all."""
 
-from collections.abc import Collection
+import os
+from collections.abc import Collection, Iterator
+from pathlib import Path
 
 from hypersum.archive.choosing import set_aside_wrong
 from hypersum.archive.copying import copy_days
-from hypersum.archive.expiring import require_present
-from hypersum.archive.objects import require_place
+from hypersum.archive.entries import Entry
+from hypersum.archive.expiring import require_present, why_outdone, why_stray
+from hypersum.archive.objects import is_url, require_place
 from hypersum.archive.reading import Archive
 from hypersum.archive.runs import parse_range
 from hypersum.client.cluster import Cluster
@@ -19,7 +22,7 @@ def _opened(home: api.Home) -> Archive:
     return archive
 
 
-def expire_for_room(cluster: Cluster, home: api.Home, days: Collection[str]) -> None:
+def expire_for_room(cluster: Cluster, home: api.Home, days: Collection[str], *, dry_run: bool) -> None:
     """Let these days expire now. Raise if any stays, as all do if the home has nothing of one."""
     try:
         entries = (archive := _opened(home)).all_entries()
@@ -34,11 +37,26 @@ def expire_for_room(cluster: Cluster, home: api.Home, days: Collection[str]) -> 
             f"nothing was deleted, since {archive.address} lacks {lacking[0]}: run `hypersum archive` to it "
             f"first. {api.OTHER_DELETIONS}"
         )
-    if staying := [one for one in copy_days(cluster, "all", archive, for_room=days) if not one.expired]:
-        first = staying[0]
+    if dry_run:
+        held = (one for one in held_days(cluster, for_room=True) if one.day in days)
+        staying = {one.day: reason for one in held if (reason := _foreseen(cluster, archive, one))}
+    else:
+        left = (one for one in copy_days(cluster, "all", archive, for_room=days) if not one.expired)
+        staying = {one.day: one.error or one.stays or "it has changed meanwhile" for one in left}
+    if staying:
         count = f"{len(staying):,} of {len(days):,} days stay. " * (len(days) > 1)
-        reason = first.error or first.stays or "it has changed meanwhile"
-        raise HypersumError(f"{count}{first.day} stays, since {reason}. {api.OTHER_DELETIONS}")
+        raise HypersumError(
+            f"{count}{min(staying)} stays, since {staying[min(staying)]}. {api.OTHER_DELETIONS}"
+        )
+
+
+def _foreseen(cluster: Cluster, archive: Archive, day: api.HeldDay) -> str:
+    """Return why a day would stay, as far as that shows without copying it and reading it back."""
+    if day.stays or not day.version:
+        return day.stays
+    own = Entry.of(day.version)
+    copied = max((one for one in archive.entries_of(day.day) if one.has_matrix_of(own)), default=None)
+    return why_stray(cluster, day.version.snapshot) or (why_outdone(archive, copied) if copied else "")
 
 
 def days_to_withdraw(cluster: Cluster, text: str) -> list[str]:
@@ -50,10 +68,31 @@ def days_to_withdraw(cluster: Cluster, text: str) -> list[str]:
     return days
 
 
-def withdraw_wrong(cluster: Cluster, home: api.Home, days: Collection[str]) -> None:
-    """Tell the home that these days have been deleted as wrong, as its next run would."""
-    archive, names = _opened(home), set(days)
-    held = {day.day: day for day in held_days(cluster) if day.day in names}
+def withdraw_wrong(
+    cluster: Cluster, home: api.Home | None, days: Collection[str]
+) -> Iterator[tuple[str, HypersumError]]:
+    """Tell each archive that these days were wrong, as its next run would. Yield the places that fail."""
+    others, names = cluster.call(api.ListArchives(), busy_s=120), set(days)
+    places = [home.place, *others] if home else others
+    held = {day.day: day for day in held_days(cluster) if day.day in names} if places else {}
+    for place in places:
+        try:
+            _withdraw(_opened(home) if home and place == home.place else _other(place), held)
+        except HypersumError as error:
+            yield place, error
+
+
+def _other(place: str) -> Archive:
+    address = require_place(place)
+    # Any reader can name a folder. And one that another user has written in may be closed to its own runs.
+    if not is_url(address) and Path(address).stat().st_uid != os.geteuid():
+        raise HypersumError("it belongs to another user")
+    if not (archive := Archive(address)).ids():
+        raise NotFound("no archive is there, so check that it is mounted")
+    return archive
+
+
+def _withdraw(archive: Archive, held: dict[str, api.HeldDay]) -> None:
     # First, since a run drops its announcement once it has written the entry.
     for coming in (one for one in archive.announced() if one.day in held):
         if set_aside_wrong(archive, held[coming.day], archive.all_entries().get(coming.day, ()), coming):

@@ -30,11 +30,13 @@ def copy_and_report(
     """Do as `copy_days` does, and report even an archive that can't be opened."""
 
     def report(trouble: str | None) -> None:
-        cluster.call(api.NoteRun(place, ended=True, trouble=trouble and _line(trouble)), busy_s=120)
+        call = api.NoteRun(place, ended=True, trouble=trouble and _line(trouble), was_opened=bool(outcomes))
+        cluster.call(call, busy_s=120)
 
     parse_range(days)
     place, troubles = _line(place_of(split_address(address)[0])), list[str]()
     cluster.call(api.NoteRun(place, ended=False), busy_s=120)
+    outcomes = None
     try:
         archive = Archive(address)
         outcomes = copy_days(

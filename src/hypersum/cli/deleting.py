@@ -63,20 +63,21 @@ def delete(
     if not (yes or dry_run):
         _require_one(days, "the captures of " * captures)
     expiring = {one for one, part in parts.items() if part.expiring_days}
-    if home and expiring and not dry_run:
+    if home and expiring:
         from hypersum.archive.leaving import expire_for_room
 
-        expire_for_room(cluster, home, expiring)
+        expire_for_room(cluster, home, expiring, dry_run=dry_run)
     if not dry_run:
         rest = [one for one in days if one not in expiring]
         parts |= ask(rest, dry_run=False, busy_s=3600 if captures else 120)
-    if home and wrong and not dry_run:
+    if wrong and not dry_run:
         from hypersum.archive.leaving import withdraw_wrong
 
-        try:
-            withdraw_wrong(cluster, home, days)
-        except HypersumError as error:
-            note(f"The home archive goes on serving what was deleted until its next run: {error}")
+        unheard = dict(withdraw_wrong(cluster, home, days))
+        for place, error in unheard.items():
+            note(f"{place} may serve what was deleted until `hypersum archive` has run to it: {error}")
+        if home and home.place in unheard:
+            raise HypersumError("the cluster has deleted it, but its home archive has yet to set it aside")
     gone = api.Deletion(*map(sum, zip(*map(astuple, parts.values()), strict=True)))
     day = days[0] if len(days) == 1 else f"{len(days):,} days from {days[0]} to {days[-1]}"
     if as_json:

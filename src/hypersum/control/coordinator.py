@@ -92,7 +92,7 @@ CALLS: tuple[type[api.Call[Any]], ...] = (
     *(api.Backup, api.Drain, api.Delete, api.Salvage, api.Discard, api.RevokeMachine, api.RequireMatrix),
     *(api.ListVersions, api.Expire, api.HoldBlobs, api.TakeBack, api.TakeCaveats, api.GetHome, api.SetHome),
     *(api.TakeTaps, api.NoteRun, api.NoteArchived, api.CheckIn, api.ListExpired, api.NoteAged),
-    *(api.ReadBackup, api.SendBackup, api.Retract, api.ListRetracted, api.RetireWatcher),
+    *(api.ReadBackup, api.SendBackup, api.Retract, api.ListRetracted, api.RetireWatcher, api.ListArchives),
 )
 
 
@@ -211,6 +211,7 @@ class Coordinator:
             api.TakeCaveats: archiving.take_caveats,
             api.TakeTaps: archiving.take_taps,
             api.NoteRun: archiving.note_run,
+            api.ListArchives: archiving.list_archives,
             api.NoteArchived: archiving.note_archived,
             api.CheckIn: partial(admin.check_in, archiving.may_free, signers),
             api.RequireMatrix: archiving.require_matrix,

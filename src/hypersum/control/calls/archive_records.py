@@ -1,4 +1,4 @@
-"""What the catalog remembers for archives: the versions that were wrong, and runs that failed."""
+"""What the catalog remembers for archives: the versions that were wrong, and how its runs have gone."""
 
 from collections.abc import Iterable, Mapping
 
@@ -145,10 +145,11 @@ class _Run(Struct, frozen=True, omit_defaults=True):
     failures: int = 0  # In a row.
     trouble: str = ""
     is_running: bool = False
+    was_opened: bool = False
 
 
 class Runs:
-    """By place, the runs that are under way or have failed."""
+    """By place, whether a run is under way, has failed, or has ever found an archive there."""
 
     def __init__(self, term: Term, entries: Mapping[str, bytes]) -> None:
         self._term = term
@@ -158,11 +159,16 @@ class Runs:
         old = self._runs.pop(call.place, _Run())
         if trouble := call.trouble if call.ended else UNENDED * old.is_running:
             old = replace(old, at_s=self._term.now_s(), failures=old.failures + 1, trouble=trouble)
-        if call.trouble != "":
-            self._runs[call.place] = replace(old, is_running=not call.ended)
+        new = _Run() if call.trouble == "" else replace(old, is_running=not call.ended)
+        if (new := replace(new, was_opened=old.was_opened or call.was_opened)) != _Run():
+            self._runs[call.place] = new
         for place in [place for place in self._runs if place != home][:-KEPT_PLACES]:
             del self._runs[place]
         self._term.commits.stage({RUNS: self._runs})
+
+    def archives(self, home: str) -> list[str]:
+        """Return the other places that may have days."""
+        return [one for one, run in self._runs.items() if one != home and (run.was_opened or run.is_running)]
 
     def troubles(self, home: str) -> dict[str, str]:
         """Return the home's until a run succeeds, and another's for a while after two failures in a row."""

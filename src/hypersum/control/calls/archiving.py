@@ -58,6 +58,9 @@ class Archiving:
     async def note_run(self, call: api.NoteRun) -> None:
         self._runs.note(call, self.home_place)
 
+    async def list_archives(self, _: api.ListArchives) -> list[str]:
+        return self._runs.archives(self.home_place)
+
     async def note_archived(self, call: api.NoteArchived) -> str:
         day = self._index.day(call.day)
         if call.archive == self._home_id:
@@ -133,6 +136,11 @@ class Archiving:
         before = self._index.day(call.day)
         if call.captures_only and (call.wrong or call.unarchived):
             raise HypersumError("--wrong and --unarchived delete a whole day: leave out --captures")
+        if call.wrong and not (before.receipts or before.off_site or before.undecodable):
+            raise NotFound(
+                f"{call.day} has no captures and no matrix: see `hypersum days`. If an archive still has it, "
+                f"run `hypersum archive {call.day} --withdraw --store ARCHIVE`"
+            )
         has_word = call.captures_only or call.give_up or call.wrong or call.unarchived
         if expires := bool(not has_word and before.receipts and (self._home or self._versions.has_archives)):
             if not self._home:

@@ -285,3 +285,8 @@ class NoteRun(Call[None], frozen=True):
     place: _Line
     ended: bool
     trouble: _Line | None = None  # Empty if it went well, and None if it had nothing to try.
+    was_opened: bool = False  # The place is an archive, which may have days of this cluster.
+
+
+class ListArchives(Call[list[str]], frozen=True):
+    """Return the places other than the home to which runs have lately copied days."""
