@@ -62,3 +62,22 @@ A verdict that names no bug rests on reading the manual and the code, and on no 
 | W40 | A cut-off node takes a revoked token for a minute. An emptied catalog takes the first admin token | Impossible for the first ([D10](bugs/D10.md)). The second is no fault: `cluster.toml` names that token as the one that can always restore, and the manual now says to replace it there if it leaks |
 | W41 | The console's link reads all, and the browser keeps a token | No fault. The console says so as it prints the link, which ends with it |
 | W42 | Crypto-PAn keeps structure, and `anonymize --json` shows real prefixes | No fault. Both are their purpose, and the second needs the key |
+
+## The contradictions of 0.10.0
+
+A later review found twelve places where the documents contradicted each other or the brief. This is how each stands in 0.11.0, by reading.
+
+| | What was at odds | Now |
+| --- | --- | --- |
+| 1 | The brief counts each packet once, and the manual counts some twice | A premise, which the promises and the README state: a packet is a record. Two writers' equal bytes [have two right answers](counting-records.md) |
+| 2 | The README said that every slice is turned away or told of | The guard now judges a file as a whole, and the README points to the cases that are left |
+| 3 | "A lost file never passes for a quiet hour" | The sentence claimed more than its rule, and now gives only the rule. The losses that no gap shows are a premise |
+| 4 | The changelog said that interfaces have no files refused | It now says for overlapping. A possible copy is still refused |
+| 5 | Two pages set several writers up differently | Only the page on setting a tap up does so now, with `--writers` |
+| 6 | Captures outlast any two machines, but copies could share one or lie on a bare mount point | Fixed in the system: [K1011](bugs/K1011.md) and [the rule on folders](empty-disks.md). [N1203](bugs/N1203.md) has the first starts |
+| 7 | The changelog said that no restore omits a file untold | That sentence has gone. With every node restarted and one absent, `--without` is the operator's word that no disk is old, as the manual says |
+| 8 | A new node gets a silent one's slots "at once", or after `cluster new-disk` | It is the second, on both pages |
+| 9 | The brief keeps every capture until publication, but an operator can give a day up | The promise names that exception. Nothing does it unasked |
+| 10 | The brief adds windows, and the system adds leaves | The architecture now says so, and why: [one large sort is quicker](addition.md#counting-packets) |
+| 11 | The figures were those of 0.7.0 | They are of 0.11.0. No full day has run on over 500 machines, and the README says so |
+| 12 | A merge is "left out", or is refused | It is refused, and only the page on captures says what becomes of it |
