@@ -43,20 +43,18 @@ def test_a_silent_writer_loses_nothing_when_a_second_writer_begins(spool, restar
     assert spool.sent[-1] == ("first.pcap", 120)
 
 
-def test_its_file_goes_after_a_day(spool):
+def test_its_file_stays_however_long_it_is_silent(spool):
     fall_silent(spool)
     bring(spool, "second.pcap", 310, 600)
-    spool.wait(DAY_S - 1000)
+    spool.wait(30 * DAY_S)
     assert spool.names() == ["first.pcap", "second.pcap"]
-    spool.wait(2000)
-    assert spool.names() == ["second.pcap"]
 
 
 @pytest.mark.parametrize("lack", ["room", "files"])
 def test_only_so_many_stay(spool, monkeypatch, lack):
     size, usage = len(fall_silent(spool)), shutil.disk_usage(spool.folder)
     if lack == "room":
-        monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(free=22 * size))
+        monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(free=19 * size))
     else:
         monkeypatch.setattr(keeping, "MOST_FILES", 2)
     for number in range(1, 5):
@@ -64,11 +62,11 @@ def test_only_so_many_stay(spool, monkeypatch, lack):
     assert spool.names() == ["2.pcap", "3.pcap", "4.pcap"]
 
 
-def test_a_week_without_a_sign_ends_it(spool):
+def test_a_week_without_a_sign_ends_it_for_later_files(spool):
     fall_silent(spool)
     for number in 0, 1:
         bring(spool, f"{number}.pcap", 8 * DAY_S + 400 * number, 8 * DAY_S + 400 * number + 300)
-    assert spool.names() == ["1.pcap"]
+    assert spool.names() == ["1.pcap", "first.pcap"]
 
 
 def test_a_local_writers_last_bytes_amid_a_scan_are_no_sign(spool, monkeypatch):

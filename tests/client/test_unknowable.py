@@ -10,7 +10,7 @@ from tests.support.client.rotations import bring, spool  # noqa: F401
 from tests.support.client.unseen_files import FILE_S, end_the_day, file_at
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J303: no closed file was seen to grow")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J303: it is declared to have one writer")
 def test_a_silent_writers_file_stays_when_a_second_writer_begins_behind_the_same_file_server(spool):
     bring(spool, "first-writer.pcap", 0, 300)
     bring(spool, "second-writer.pcap", 310, 600)

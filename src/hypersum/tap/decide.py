@@ -5,7 +5,7 @@
 - A day is signed off only while no record that is owed, and nothing half copied, may have packets of it.
 - A file is removed only if it is acknowledged and closed, its writer has begun another, and no other
   cluster's watcher waits for it. On a full disk an empty file will do for that other.
-  If any of them asks, it also waits for an archive, while there is room.
+  While there is room, it also waits until all declared writers have been seen since, and for an archive.
 """
 
 from collections.abc import Collection, Container, Iterator, Mapping, Sequence
@@ -49,6 +49,7 @@ class Facts:
     room: Mapping[Path, tuple[int, int]] = field(default_factory=dict)  # By folder, its disk and free bytes.
     full_for_s: Mapping[Path, float] = field(default_factory=dict)  # By real folder, if its disk is.
     unarchived: Collection[Path] = ()  # The files that wait for an archive, of this cluster or another.
+    writers: float = 1  # How many its folders have at most, by the operator's word.
     is_another_blind: bool = False  # One of the tap's other watchers is: see `state.py`.
     reached: str = ""  # The latest day in which an acknowledged file has ended.
     active_s: float = 0  # When a closed file last came, or the watcher began.
@@ -78,6 +79,13 @@ class Remove:
 
 
 @dataclass(frozen=True)
+class Keep:
+    """Tell the user that sent files stay, since one of the tap's writers may only be silent."""
+
+    tap: str
+
+
+@dataclass(frozen=True)
 class SignOff:
     """Tell the cluster that the tap has sent all of a day."""
 
@@ -95,7 +103,7 @@ class Wait:
     file: File | None = field(default=None, compare=False)
 
 
-Effect = Send | Append | Remove | SignOff | Wait
+Effect = Send | Append | Remove | Keep | SignOff | Wait
 
 
 def decide(book: Book, facts: Facts, policy: Policy, now_s: float) -> list[Effect]:
@@ -139,7 +147,7 @@ def _sendings(book: Book, policy: Policy, now_s: float) -> Iterator[Send | Appen
     yield from (Send(file) for file in due if file.path not in inputs)
 
 
-def _removals(book: Book, facts: Facts, policy: Policy, now_s: float) -> Iterator[Remove]:
+def _removals(book: Book, facts: Facts, policy: Policy, now_s: float) -> Iterator[Remove | Keep]:
     is_watching = policy.done is None
     due = [
         file
@@ -155,8 +163,12 @@ def _removals(book: Book, facts: Facts, policy: Policy, now_s: float) -> Iterato
     if due and is_watching:
         files = [file for file in book.here.values() if file.state is not State.COPY]
         kept = {*keeping.latest_files(files, now_s)}
-        if book.tables[NOTES].get(REOPENED, "") >= day_at(now_s - keeping.REMEMBERED_S):
-            kept |= keeping.before_pauses(files, facts.room, now_s)
+        if (reopened := book.tables[NOTES].get(REOPENED, "")) or facts.writers > 1:
+            doubtful = keeping.maybe_silent(files, book.files.values(), facts.writers, reopened, now_s)
+            silent = keeping.with_room((one for one in doubtful if one.path not in kept), files, facts.room)
+            kept |= silent
+            if any(now_s - book.here[path].seen_s >= IDLE_S for path in silent):
+                yield Keep(book.tap)
         inputs = {uncompressed_name(file.path) for file in files if file.is_open}  # A compressor's.
         due = [file for file in due if file.path not in inputs]
         kept = keeping.on_full_disks(due, files, kept, facts.full_for_s) if facts.full_for_s else kept

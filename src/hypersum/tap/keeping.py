@@ -6,20 +6,23 @@ opens a file for each write, and its writer may be silent for any time in betwee
 
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from math import inf
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from hypersum.capture.sample import US
 from hypersum.periods import DAY_S
-from hypersum.tap.disk.facts import IDLE_S, LATE_S
+from hypersum.tap.disk.facts import IDLE_S, LATE_S, day_at
+from hypersum.tap.disk.listing import uncompressed_name
 from hypersum.tap.file import UNSENT, File, State
-from hypersum.tap.rotations import captures_in, may_be_latest, span_of
+from hypersum.tap.rotations import Span, all_writing_s, captures_in, may_be_latest, span_of
 
 CLOSING_S = 3.0  # The kernel may keep a packet from its writer for a second or two.
 SILENT_S = DAY_S  # After this long, a writer is taken to have ended, or to have moved to another folder.
-REMEMBERED_S = 7 * DAY_S  # That a closed file has grown.
-# A full spool loses packets too, so only the latest files stay on that account.
+REMEMBERED_S = 7 * DAY_S  # After a closed file has grown, later files may for so long.
+# A full spool loses packets too, so only so much stays for writers that may be silent.
 ROOM_SHARE, MOST_FILES = 1 / 10, 1000
 
 
@@ -108,23 +111,60 @@ def for_archive(files: Collection[File], room: Mapping[Path, tuple[int, int]]) -
     return kept
 
 
-def before_pauses(files: Collection[File], room: Mapping[Path, tuple[int, int]], now_s: float) -> set[Path]:
-    """Return the latest files after whose last packet there is a pause, and then another file.
+def maybe_silent(
+    files: Collection[File], known: Iterable[File], writers: float, reopened: str, now_s: float
+) -> list[File]:
+    """Return the acknowledged files that may be a silent writer's, though later ones have come.
 
-    Where closed files grow, as under a file server, that may be a second writer's first. A busy writer's
-    files have no pause between them, and a quiet one's are small, so keeping these takes little room.
+    Only the number of writers shows that none is silent. Where that is one, but closed files have grown on
+    the day `reopened`, a file after a pause may still be a second writer's first.
+    The likeliest come first: those that no `known` one follows at once, and then the latest.
     """
     beginnings = defaultdict[Path, list[int]](list)
-    for first_us, folder in sorted((span_of([file]).first_us, file.folder) for file in files):
-        beginnings[folder].append(first_us)
-    kept, taken = set[Path](), Counter[int]()
-    for file in sorted(files, key=lambda file: file.stamp.modified_ns, reverse=True):
-        if file.state is State.ACKNOWLEDGED and file.span and now_s - file.stamp.modified_s < SILENT_S:
+    for file in known:
+        beginnings[file.folder].append(file.span[0] if file.span else file.sight.earliest_us)
+    for times in beginnings.values():
+        times.sort()
+    proven_s = all_writing_s(_written(files, now_s), writers) if writers > 1 else inf
+    found = list[tuple[bool, int, File]]()
+    for file in files:
+        if file.state is State.ACKNOWLEDGED and file.span:
             (first_us, last_s), others = file.span, beginnings[file.folder]
             at = bisect_left(others, max(first_us + 1, (last_s - LATE_S) * US))
-            disk, free = room.get(file.folder, (0, 0))
-            has_room = len(kept) < MOST_FILES and taken[disk] + file.stamp.size <= ROOM_SHARE * free
-            if has_room and at < len(others) and others[at] // US > last_s + LATE_S:
-                taken[disk] += file.stamp.size
-                kept.add(file.path)
+            is_followed = at < len(others) and others[at] // US <= last_s + LATE_S
+            may_reopen = writers == 1 and reopened >= day_at(file.stamp.modified_s - REMEMBERED_S)
+            if last_s >= proven_s or (may_reopen and not is_followed):
+                found.append((is_followed, -file.stamp.modified_ns, file))
+    return [one[2] for one in sorted(found, key=lambda one: one[:2])]
+
+
+def _written(files: Collection[File], now_s: float) -> Iterator[Span]:
+    """Yield the times in which a writer is known to have had each capture.
+
+    A file server may hold a file open for a while after its writer has left it. An idle writer does for long.
+    """
+
+    def is_held(file: File) -> bool:
+        return file.is_open and not uncompressed_name(file.path) and now_s - file.seen_s >= IDLE_S
+
+    yield from (Span(0, inf) for file in files if not file.sight.first_us and is_held(file))
+    for forms in captures_in(files):
+        span = span_of([replace(one, is_open=is_held(one)) if one.is_open else one for one in forms])
+        yield span._replace(
+            last_s=max([span.last_s, *(one.appended.latest_s for one in forms if one.appended)])
+        )
+
+
+def with_room(
+    wanted: Iterable[File], files: Iterable[File], room: Mapping[Path, tuple[int, int]]
+) -> set[Path]:
+    """Return the first of the `wanted` that fit in their share of the room that a tap's `files` can have."""
+    sizes, taken, kept = Counter[int](), Counter[int](), set[Path]()
+    for file in files:
+        sizes[room.get(file.folder, (0, 0))[0]] += file.stamp.size
+    for file in wanted:
+        disk, free = room.get(file.folder, (0, inf))
+        if len(kept) < MOST_FILES and taken[disk] + file.stamp.size <= ROOM_SHARE * (sizes[disk] + free):
+            taken[disk] += file.stamp.size
+            kept.add(file.path)
     return kept

@@ -2,12 +2,13 @@
 
 A writer closes one file before it begins the next, so files that cover the same time are different writers',
 as with a file for each capture thread. Times show how many writers there are, but not always which of them
-wrote a file. Both questions here need only the number: which files may be a writer's latest, and whether
-every writer has got past a day.
+wrote a file. The questions here need only the number: which files may be a writer's latest, and whether
+every writer has got past a time.
 """
 
 from bisect import bisect_left, bisect_right, insort
 from collections.abc import Iterable, Iterator, Sequence
+from heapq import heappop, heappush
 from math import inf
 from statistics import median_low
 from typing import NamedTuple
@@ -85,6 +86,18 @@ def may_be_latest(spans: Iterable[Span]) -> set[Span]:
         if any(rival.first_us < after.first_us for rival in rivals):
             found.add(span)
     return found
+
+
+def all_writing_s(spans: Iterable[Span], writers: float) -> float:
+    """Return the last time that so many spans cover. Each writer has left all that end earlier."""
+    covering = list[float]()  # Their beginnings, negated.
+    for span in sorted(spans, key=_end_of, reverse=True):
+        heappush(covering, -span.first_s)
+        while covering and -covering[0] + LATE_S >= span.last_s:
+            heappop(covering)
+        if len(covering) >= writers:
+            return span.last_s
+    return -inf
 
 
 class Awaited(NamedTuple):

@@ -105,6 +105,7 @@ class Driver:
         self._rivals = rivals.Rivals(sender.cluster.config, self.cluster, sender.on_note)
         self.archived = defaultdict[str, set[Key]](set)  # By tap, as the cluster last said.
         self.awaited: dict[str, list[str]] = {}  # By tap, days that it said wait for this ledger's sign-off.
+        self.writers: dict[str, float] = {}  # By tap, how many it said that this ledger has.
         self.gave_way_s = defaultdict[str, float](float)
 
     def book(self, tap: str) -> Book:
@@ -130,9 +131,14 @@ class Driver:
                     book.update(replace(file, is_archived=True))
             unarchived |= awaited
         facts.unarchived = unarchived
-        if unarchived or (self.policy.remove_sent and REOPENED in book.tables[NOTES]):
+        facts.writers = self.writers_of(book.tap) if self.policy.remove_sent else 1
+        if unarchived or facts.writers > 1 or (self.policy.remove_sent and REOPENED in book.tables[NOTES]):
             facts.room = dict(_room_in({file.folder for file in book.here.values()}))
         return facts
+
+    def writers_of(self, tap: str) -> float:
+        """Return how many writers the tap may have in these folders."""
+        return self.writers.get(tap, 1)
 
     def check_in(self, book: Book, watcher: api.Watcher | None = None) -> Callable[[], None]:
         """Return a call, for any thread, that finds out which files are archived, and which days wait."""
@@ -146,6 +152,7 @@ class Driver:
             reply = self.sender.cluster.call(call)
             archived, self.awaited[book.tap] = set(reply.archived), reply.awaited
             self.archived[book.tap] = {key for key, own in days.items() if own <= archived}
+            self.writers[book.tap] = reply.writers
 
         return ask
 

@@ -55,11 +55,13 @@ class Admin:
     async def check_in(
         self, is_archived: Callable[[str], bool], signers: Signers, call: api.CheckIn
     ) -> api.CheckedIn:
-        awaited = []
+        awaited, writers = [], 1
         if call.watcher and call.tap in self._state.taps:
             self._watchers.note(call.tap, call.watcher, self._term.now_s())
             awaited = signers.report(call.tap, call.watcher.signer)
-        return api.CheckedIn(list(filter(is_archived, call.days)), awaited)
+            tap = self._state.taps[call.tap]
+            writers = max(1, tap.writers - len(tap.signers[1:]))
+        return api.CheckedIn(list(filter(is_archived, call.days)), awaited, writers)
 
     async def create_token(self, call: api.CreateToken) -> None:
         if call.lifetime_s and self._state.clock.doubt_s > AGREE_S:
