@@ -13,6 +13,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from hypersum.cli.operating import print_watchers
+from hypersum.protocol import api
 from hypersum.store import durable
 from hypersum.tap import posts, state
 from hypersum.tap.disk.byte_locks import Board
@@ -356,6 +358,24 @@ def test_a_read_only_watchers_claim_outlasts_it_once_any_other_has_seen_it(sites
     assert len(sites.rotate(3)) == 3 and "It has stopped" in sites.notes[-1]
     reading() if ending == "it returns" else take_over(Sender(sites), [sites.folder])
     assert sites.rotate(0) == ["3.pcap"]
+
+
+def test_a_read_only_watcher_tells_its_user_and_its_cluster_whether_its_claim_is_posted(
+    sites, reading, capsys
+):
+    def told():
+        watcher = reading(tap="east")
+        print_watchers([api.Tap("east", True, 0, watchers=(watcher._reports._of("east"),))])
+        notes = [note for note in sites.notes if "this one's claim there" in note or "NOT posted" in note]
+        return ["NOT" in note for note in notes], "has posted no claim in 1 of" in capsys.readouterr().out
+
+    sites.watchers.pop("first.toml").close()
+    assert told() == told() == ([True], True)
+    sites.start(sites, "first.toml")
+    assert told() == ([True, False], False)
+    sites.watchers.pop("first.toml").close()
+    shutil.rmtree(sites.folder / POSTS)
+    assert told() == ([True, False, True], True)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="W1112: it has left no trace")

@@ -129,6 +129,11 @@ def print_watchers(taps: "list[Tap]") -> None:
     ]:
         print()
         print_table(["tap", "watcher", "release", "reported", "unsent bytes", "token expires"], rows)
+    for name, watcher in ((tap.name, one) for tap in taps for one in tap.watchers if one.unposted):
+        print(
+            f"{name}'s watcher on {watcher.host} has posted no claim in {watcher.unposted:,} of its "
+            "folders, so another cluster's --remove-sent may not wait for it there"
+        )
 
 
 def create_token(

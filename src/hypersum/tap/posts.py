@@ -228,7 +228,8 @@ class Poster:
         self._told: dict[Path, Sequence[bytes]] = {}
         self._boards: dict[Path, Board] = {}  # Of the folders that it can't write to.
         self._marked: dict[Path, tuple[object, bool]] = {}  # With their stamps, and whether that worked.
-        self._has_failed, self._mark, self._looked_s = False, _new_mark(post), 0.0
+        self._mark, self._looked_s = _new_mark(post), 0.0
+        self.unposted: dict[Path, str] = {}  # The folders in which its claim wouldn't outlast it, and why.
 
     def close(self) -> None:
         self._unlock(list(self._boards))
@@ -255,6 +256,7 @@ class Poster:
     ) -> None:
         """Post in each of these real folders, and say there what has been sent, if anybody has asked."""
         unwritable = dict[Path, set[str]]()  # With the names in their hidden ones.
+        before, unposted = self.unposted, dict[Path, str]()
         for folder in {*watched, *inner}:
             names = set[str]()
             try:
@@ -269,12 +271,18 @@ class Poster:
             except OSError as error:
                 if error.errno in _UNWRITABLE:
                     unwritable[folder] = names
-                if not (self._has_failed or self._is_posted(names)):
-                    self._has_failed = True
-                    self._on_note(
-                        f"{folder / POSTS}: {error.strerror}: if another cluster's watcher removes files "
-                        "there, have that run beside this one once, so that it posts this one's claim"
-                    )
+                if not (self._is_posted(names) or self._is_marked(folder)):
+                    unposted[folder] = str(error.strerror)
+                elif folder in before and (names or folder in watched):  # Inner marks may be thousands.
+                    self._on_note(f"{folder}: another watcher has posted this one's claim there")
+        self.unposted = unposted
+        if unposted and not before:
+            folder = min(unposted)
+            self._on_note(
+                f"{folder / POSTS}: {unposted[folder]}, so this watcher's claim is NOT posted. If another "
+                "cluster's watcher has --remove-sent there, files can be lost to this cluster: have that "
+                "run beside this one on one machine, until this one says that its claim is posted"
+            )
         locked = self._to_lock(unwritable, watched)
         self._unlock(self._boards.keys() - locked)
         for folder in locked:
@@ -282,6 +290,11 @@ class Poster:
 
     def _is_posted(self, names: set[str]) -> bool:
         return self._name in names or key_of(self._post.cluster) + _LOCKED in names
+
+    def _is_marked(self, folder: Path) -> bool:
+        with suppress(OSError):
+            return any(key_of(one.cluster) == key_of(self._post.cluster) for _, one in _marks_of(folder))
+        return False
 
     def _to_lock(self, folders: Mapping[Path, set[str]], watched: Collection[Path]) -> Collection[Path]:
         """Each takes a descriptor, and uploads need those too.

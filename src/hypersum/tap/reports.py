@@ -57,6 +57,7 @@ class Reports:
             gave_way_s,
             is_full=is_full,
             signer=self._signer(tap),
+            unposted=len(self._driver.poster.unposted),
         )
 
     def _signer(self, tap: str) -> api.Signer:

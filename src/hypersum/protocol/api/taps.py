@@ -83,6 +83,7 @@ class Watcher(Struct, frozen=True):
     heard_s: float = 0
     is_full: bool = False  # The disk of its folders is, so the tap loses packets.
     signer: Signer | None = None
+    unposted: _Count = 0  # Its folders in which another cluster's watcher may not wait for it.
 
 
 class CheckedIn(Struct, frozen=True):
