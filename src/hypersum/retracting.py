@@ -21,7 +21,7 @@ from hypersum.store import layout, retractions
 from hypersum.store.folder import CATALOG_FILE, Folder
 from hypersum.store.index import DayIndex
 from hypersum.store.sqlite import read_file
-from hypersum.work.retracting import checked, owing
+from hypersum.work.retracting import checked, ledger_to_retract, owing, say
 
 PATIENCE_S = 3600.0
 
@@ -201,16 +201,17 @@ class _InFolder:
         """The words reach the catalog with the new version, so a failure or a kill leaves neither."""
         from hypersum import build
 
-        async def say(index: DayIndex) -> bool:
+        async def note(index: DayIndex) -> bool:
             name, words, now_s = call.day, index.retractions, time.time()
             if call.undo:
                 files = [file for file in words.standing(name) if file.id in call.files]
             else:
-                files = checked(index, name, await index.ledger(name), call.files, equal_too=call.equal_too)
+                ledger = await ledger_to_retract(index, name)
+                files = checked(index, name, ledger, call.files, equal_too=call.equal_too)
             if call.dry_run or not files:
                 return False
-            words.say(index.day(name), files, now_s, stands=not call.undo)
+            say(index, name, files, now_s, stands=not call.undo)
             words.save() if call.undo else index.remember(owing(index.day(name), now_s))
             return not call.undo
 
-        return build.rebuild(self._path, call.day, say).version
+        return build.rebuild(self._path, call.day, note).version

@@ -122,6 +122,19 @@ def test_a_copy_of_two_taps_tells_the_drops_of_neither_again(add, tmp_path):
     assert dropped(store, DAY) == {"east": (70, 0), "west": (5, 0)}
 
 
+@pytest.mark.parametrize("sender", ["slices", "east"])
+def test_drops_that_only_a_copy_of_two_taps_states_are_certain_for_neither(add, tmp_path, sender):
+    add(Writer().packets(NOON, 600).stating(70, NOON, NOON + 600))
+    store = add(Writer().packets(NOON + 900, 600), tap="west")
+    joined = Writer().packets(NOON + 400).stating(70, NOON, NOON + 600).data
+    joined += Writer().packets(NOON + 1300).stating(5, NOON + 900, NOON + 1500).data
+    (path := tmp_path / "joined.pcapng").write_bytes(joined)
+    for _ in range(2):
+        assert build.build([path], store, jobs=1, tap=sender, packets_only=True).copies
+        assert dropped(store, DAY) == {"east": (70, 5), "west": (0, 5)}
+        assert read(store, f"verify {DAY} --deep").items() >= {"ok": True, "version": 3}.items()
+
+
 @pytest.mark.parametrize(
     ("counts", "day", "last_hour"),
     [
@@ -172,13 +185,14 @@ def test_a_days_first_file_is_retracted_without_the_last_reading_of_the_day_befo
     assert not dropped(store, NEXT) and read(store, f"verify {NEXT} --deep")["ok"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="C1201: that reading goes with its file")
-def test_nor_does_that_reading_go_if_the_retracted_file_passes_midnight_and_states_it(add):
+@pytest.mark.parametrize(("days", "bound"), [(NEXT, 10), (f"{DAY}..{NEXT} --yes", 110)])
+def test_nor_does_that_reading_go_if_the_retracted_file_passes_midnight_and_states_it(add, days, bound):
+    add(Writer().packets(NOON).stating(900, NOON, NOON + 200))
     first = Writer().packets(MIDNIGHT - 300).stating(1000, NOON, MIDNIGHT - 60)
     add(first.packets(MIDNIGHT + 100).stating(1003, NOON, MIDNIGHT + 300), name="first")
     store = add(Writer().packets(MIDNIGHT + 7200).stating(1010, NOON, MIDNIGHT + 7400))
-    run(store, f"retract {NEXT} --file east/first.pcapng")
-    assert dropped(store, NEXT) == {"east": (0, 10)}
+    assert run(store, f"retract {days} --file east/first.pcapng").exit_code == 0
+    assert dropped(store, NEXT) == {"east": (0, bound)} and read(store, f"verify {NEXT} --deep")["ok"]
 
 
 def test_a_count_without_a_start_is_never_certain(add):

@@ -8,6 +8,7 @@ from hypersum.console.filling import filling
 from hypersum.deploy.pauses import Moment, write_pause
 from hypersum.errors import Copy
 from hypersum.periods import DAY_S, start_s
+from hypersum.plan.stopped_taps import day_before
 from hypersum.protocol import api
 from tests.support.analysis.commands import run
 from tests.support.capture.drops import Writer, caveat, dropped
@@ -105,3 +106,15 @@ def test_a_followed_files_earlier_day_hears_of_its_drops_once(tap):  # noqa: F81
         receipts.append(tap.link.call(api.GetDay(tap.day)).receipts)
     assert receipts[2] == receipts[-1]
     assert (told(tap, tap.day), told(tap, next_day(tap.day))) == ({"east": (0, 30)}, {"east": (20, 30)})
+
+
+def test_a_day_keeps_its_counters_reading_at_midnight_when_the_file_that_passes_it_goes(tap):  # noqa: F811
+    start, midnight = tap.noon_s - 2 * DAY_S, start_s(tap.day) - DAY_S
+    first = Writer().packets(midnight - 300).stating(1000, start, midnight - 60)
+    tap.link.upload("east", "a.pcapng", first.packets(midnight + 9).stating(1003, start, midnight + 300).data)
+    tap.link.upload(
+        "east", "b.pcapng", Writer().packets(midnight + 900).stating(1010, start, midnight + 1200).data
+    )
+    assert told(tap, day := day_before(tap.day)) == {"east": (7, 3)}
+    assert run(tap.store, f"retract {day} --file east/a.pcapng").exit_code == 0
+    assert dropped(tap.store, day) == {"east": (0, 10)}

@@ -14,7 +14,7 @@ from hypersum.capture.census import Statement
 
 MOST_STATEMENTS = 256  # Of one upload.
 MOST_TOLD = 2**53  # More than any tap can drop, and exact in JSON. Captures can state any sum.
-_REST = -1  # The interface of a statement that stands for all beyond those.
+_REST = -1  # The interface of an upper bound.
 _WRAP = 2**32  # libpcap's counters do.
 _HOUR_S = 3600
 
@@ -77,4 +77,9 @@ def bounded(statements: Iterable[Statement]) -> tuple[Statement, ...]:
         return every[:MOST_STATEMENTS]
     packets, times_s = sum(one.packets + one.doubtful for one in rest), [one.since_s for one in rest]
     since_s = None if None in times_s else min(at_s or 0 for at_s in times_s)
-    return *every[:MOST_STATEMENTS], Statement(0, _REST, min(packets, MOST_TOLD), since_s, every[-1].end_s)
+    return *every[:MOST_STATEMENTS], upper_bound(packets, since_s, every[-1].end_s)
+
+
+def upper_bound(packets: int, since_s: int | None, end_s: int) -> Statement:
+    """Return a statement of no counter, which only says that up to so many were dropped."""
+    return Statement(0, _REST, min(packets, MOST_TOLD), since_s, end_s)

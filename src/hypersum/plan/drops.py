@@ -9,7 +9,7 @@ of its own, since it must stay when the file that brought it is retracted.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from hypersum.capture.census import PieceCensus, Statement
 from hypersum.capture.sample import NEVER_US, US
-from hypersum.capture.statements import MOST_TOLD, rises, thinned
+from hypersum.capture.statements import MOST_TOLD, rises, thinned, upper_bound
 from hypersum.periods import DAY_S, day_of, start_s
 from hypersum.plan import records
 from hypersum.plan.ledger import Ledger
@@ -70,13 +70,10 @@ def days_beside(segment: Segment, ledgers: Mapping[str, Ledger]) -> list[str]:
     return [day_before(first)] * is_older + [day_after(max(ledgers))]
 
 
-def new_statements(
-    segment: Segment, ledgers: Mapping[str, Ledger], copy_of: Sequence[str] = ()
-) -> Iterator[tuple[str, Segment]]:
+def new_statements(segment: Segment, ledgers: Mapping[str, Ledger]) -> Iterator[tuple[str, Segment]]:
     """Yield the segments of receipts of statements for those of these days whose drops an upload changes.
 
     `ledgers` has its own days and `days_beside`. The day before its own is only read.
-    What the taps in `copy_of` have stated is no news.
     """
     stated, days = statements_of(segment), days_told_by(segment)
     # All files without packets have one identity.
@@ -92,7 +89,7 @@ def new_statements(
         own = [one for one in alike if (segment.end and one.begins_like(segment)) or one.start == file]
         tap = own[0].tap if own else segment.tap  # The one whose packets they are.
         known = {it for one in own for it in statements_of(one)}
-        known.update(_readings(segment, ledger, (*copy_of, tap)))
+        known.update(_readings(segment, ledger, (tap,)))
         earlier = (one for one in thinned((*running, *stated)) if one.start and one.end_s < midnight)
         lasts = {(one.start, one.interface): one for one in earlier}.values()
         news = thinned({*lasts, *(stated if name in days else ())} - known)
@@ -100,9 +97,50 @@ def new_statements(
         if before == after:
             continue
         if carried := tuple(one for one in news if one not in stated):
-            yield name, _stating(segment, tap, records.digest(records.encode((tap, carried))), carried)
+            yield name, _carrying(segment, tap, carried)
         if rest := tuple(one for one in news if one not in carried):
             yield name, _stating(segment, tap, file, rest)
+
+
+def shared_statements(
+    copy: Segment, ledgers: Mapping[str, Ledger], taps: Sequence[str]
+) -> Iterator[tuple[str, Segment]]:
+    """The same for a copy of several taps' files. Statistics name no tap, so each gets an upper bound."""
+    known = [one for ledger in ledgers.values() for one in _readings(copy, ledger, taps)]
+    reached_s = {(one.start, one.interface): one.end_s for one in thinned(known)}
+    bounds = tuple(
+        upper_bound(rise.packets + rise.doubtful, rise.since_s, rise.reading.end_s)
+        for rise in rises((*known, *statements_of(copy)))
+        if rise.reading.end_s > reached_s.get((rise.reading.start, rise.reading.interface), -1)
+    )
+    for name in sorted(ledgers.keys() & days_told_by(copy)):
+        told = {ledgers[name].receipts[at].segment.start for at in ledgers[name].family(b"")}
+        for tap in taps if _drops(_Tap({b"": bounds}), start_s(name)) else ():
+            if (file := records.digest(records.encode((tap, copy.file)))) not in told:
+                yield name, _stating(copy, tap, file, bounds)
+
+
+def kept_readings(day: str, ledger: Ledger, gone: Collection[int], before: Ledger) -> list[Segment]:
+    """Return what stands in for the readings before a day's midnight that go with some of its receipts.
+
+    They are taken from the day `before`, so a file that has left both days leaves none behind.
+    """
+    midnight, found = start_s(day), dict[str, Segment]()
+    staying = {
+        ledger.receipts[at].tap for at in ledger.real_from(0) if at not in gone and ledger.receipts[at].hours
+    }
+    for segment in (ledger.receipts[at].segment for at in sorted(gone)):
+        if segment.tap in staying and any(one.end_s < midnight for one in segment.census.stated):
+            earlier = (one for one in _readings(segment, before) if one.end_s < midnight)
+            for last in {(one.start, one.interface): one for one in earlier}.values():
+                new = _carrying(segment, segment.tap, (last,))
+                found[new.key] = new
+    return [one for key, one in found.items() if ledger.index_of(key) is None]
+
+
+def _carrying(upload: Segment, tap: str, readings: tuple[Statement, ...]) -> Segment:
+    """Its receipt belongs to no file."""
+    return _stating(upload, tap, records.digest(records.encode((tap, readings))), readings)
 
 
 def _stating(upload: Segment, tap: str, file: bytes, stated: tuple[Statement, ...]) -> Segment:

@@ -20,7 +20,7 @@ async def news_of(
     """Return those receipts' segments with their days, with nothing having waited since they were judged.
 
     A day beside its own only makes a bound tighter, so one whose receipts can't be read is passed over.
-    A copy's drops go to a tap that has its packets, which are those in `copy_of`.
+    A copy's drops go to the taps that have its packets, which are those in `copy_of`.
     """
     if not any(one.packets for one in segment.census.stated):
         return []
@@ -44,4 +44,6 @@ async def news_of(
             await index.ledger(missing[0])
             unread.remove(missing[0])
     ledgers = {name: ledger for name in wanted if (ledger := index.loaded(name))}
-    return list(drops.new_statements(segment, ledgers, copy_of))
+    if len(copy_of) > 1:
+        return list(drops.shared_statements(segment, ledgers, copy_of))
+    return list(drops.new_statements(segment, ledgers))

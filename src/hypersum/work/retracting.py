@@ -1,7 +1,7 @@
 """Takes an operator's retraction into a catalog, for a folder and for a cluster alike."""
 
 import logging
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -9,10 +9,12 @@ from msgspec.structs import replace
 from hypersum.capture.sample import Query
 from hypersum.errors import Corrupt, HypersumError, InvariantError, NotFound, Unavailable
 from hypersum.plan.day import Day
+from hypersum.plan.drops import kept_readings
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Receipt
 from hypersum.plan.retracted import Retracted
 from hypersum.plan.retraction import NAMED_FILES, counts, files_of, indexes_of, require_separable, without
+from hypersum.plan.stopped_taps import day_before
 from hypersum.store.index import DayIndex
 from hypersum.work.pieces import Pieces
 from hypersum.work.site import Site
@@ -77,6 +79,23 @@ def _require_notes(day: Day, going: Mapping[int, Receipt]) -> None:
                 "another tap has sent the same file, and then removed it. That would go too. "
                 "If there is none, or you have a copy to send afterwards, add --equal-too"
             )
+
+
+async def ledger_to_retract(index: DayIndex, name: str) -> Ledger:
+    """Load the day before's too, for `say`. That only makes a bound tighter, so it may fail."""
+    if (await index.ledger(name)).counters and index.day(day_before(name)).receipts:
+        with suppress(HypersumError):
+            await index.ledger(day_before(name))
+    return await index.ledger(name)
+
+
+def say(index: DayIndex, name: str, files: Sequence[Retracted], now_s: float, *, stands: bool) -> None:
+    """Note the operator's word. The day keeps what these files told it of its drop counters at midnight."""
+    ledger, before = index.loaded(name), index.loaded(eve := day_before(name))
+    if stands and ledger and before and not index.day(eve).retracting:
+        for segment in kept_readings(name, ledger, indexes_of(ledger, files), before):
+            index.append_statements(name, segment, now_s)
+    index.retractions.say(index.day(name), files, now_s, stands=stands)
 
 
 def owing(day: Day, now_s: float) -> Day:

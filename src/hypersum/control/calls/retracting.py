@@ -12,7 +12,7 @@ from hypersum.plan.retracted import Retracted
 from hypersum.plan.retraction import indexes_of, require_separable
 from hypersum.protocol import api
 from hypersum.store.index import DayIndex
-from hypersum.work.retracting import checked, leaving, owing
+from hypersum.work.retracting import checked, leaving, ledger_to_retract, owing, say
 
 
 class Retracting:
@@ -45,11 +45,14 @@ class Retracting:
         if call.undo:
             goes_on = await self._goes_on_without(name, call.files)
             files = [file for file in index.retractions.standing(name) if file.id in call.files]
-        elif files := checked(index, name, await index.ledger(name), call.files, equal_too=call.equal_too):
-            self._room.require_room_to_rebuild(index.day(name))
+        else:
+            ledger = await ledger_to_retract(index, name)
+            if files := checked(index, name, ledger, call.files, equal_too=call.equal_too):
+                self._room.require_room_to_rebuild(index.day(name))
         day, now_s = index.day(name), self._term.now_s()
         if files and not call.dry_run:
-            index.retractions.say(day, files, now_s, stands=not call.undo)
+            say(index, name, files, now_s, stands=not call.undo)
+            day = index.day(name)
             index.retractions.save()
             index.edits[name] += 1  # An offer that is being judged starts again.
             if goes_on or day.retracting:
