@@ -18,6 +18,7 @@ from hypersum.analysis.shared.addresses import Addresses
 from hypersum.analysis.shared.selection import Selection
 from hypersum.errors import Denied, HypersumError
 from hypersum.matrix.table import column_of
+from hypersum.periods import start_s
 from tests.support.analysis.hunts import news
 from tests.support.analysis.tables import HEAVY, Fact, Tables, facts
 
@@ -76,6 +77,14 @@ def test_a_taps_rates_have_no_zeros_for_hours_that_only_another_has_sent():
     store.published[DAY] = replace(store.published[DAY], version=0)
     view = opened(store, so_far=True, tap=["east"])
     assert [len(rates(view, each, Conditions())) for each in ("hour", "minute")] == [4, 181]
+
+
+@pytest.mark.parametrize(("now_s", "kinds"), [(86_399, ["so_far"]), (86_400, ["so_far", "early"])])
+def test_once_a_day_has_ended_so_far_does_not_hide_that_it_was_published_early(now_s, kinds, monkeypatch):
+    store = Tables().add([fact(180, "10.0.0.1", "10.0.0.2", 7)])
+    store.published[DAY] = replace(store.published[DAY], created_s=start_s(DAY) + 43_200)
+    monkeypatch.setattr("hypersum.analysis.reader.caveats.time", lambda: start_s(DAY) + now_s, raising=False)
+    assert [note.kind for note in opened(store, so_far=True).notes()] == kinds
 
 
 def test_a_drill_that_may_not_read_captures_waits_for_the_table(monkeypatch):
@@ -139,15 +148,11 @@ def test_new_links_without_opens_keep_their_bytes_in_a_roll_up():
     assert sum(int(np.sum(column_of(rows, "bytes"))) for rows in table.rows(view, ())) == 5100
 
 
-BY_PROTOCOL = pytest.mark.xfail(
-    raises=HypersumError, reason="D1105: it adds the protocols' rows up at the end"
-)
-
-
 @pytest.mark.parametrize("top", [1, 5, 12])
-@pytest.mark.parametrize("protocols", [(), pytest.param((6,), marks=BY_PROTOCOL)], ids=["all", "tcp"])
+@pytest.mark.parametrize("protocols", [(), (6,), (6, 17)], ids=["all", "tcp", "two"])
 def test_a_ranking_holds_little_more_than_the_rows_that_it_lists(protocols, top, monkeypatch):
     own = [fact(1, f"10.0.{at // 200}.{at % 200}", "10.9.0.1", 1 + at % 7) for at in range(600)]
+    own += [one._replace(protocol=protocol) for one in own[::2] for protocol in (1, 17)]
     view = opened(Tables().add(own))
 
     def listed(top):
@@ -155,6 +160,7 @@ def test_a_ranking_holds_little_more_than_the_rows_that_it_lists(protocols, top,
         return found.count, [row for some in found.batches() for row in as_rows(some)]
 
     count, whole = listed(None)
+    assert (count, whole[0]["packets"]) == (600, {0: 21, 1: 7, 2: 14}[len(protocols)])
     usual = table.rows
 
     def in_small_chunks(*given, **options):

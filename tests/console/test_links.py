@@ -82,6 +82,22 @@ def test_a_visit_to_another_view_keeps_the_earlier_days_too(browser, changing, t
     assert scans(browser) == 1
 
 
+def test_a_link_does_not_take_a_folder_that_was_built_again_for_its_own(browser, changing, tmp_path):
+    sign_in(browser, changing, f"day={DAY}")
+    wait_for(browser, ".findings li", SCANNER)
+    shared = browser.current_url.partition("#")[2]
+    browser.get("about:blank")
+    (tmp_path / "store").rename(tmp_path / "old")
+    (tmp_path / "new").mkdir()
+    publish(tmp_path / "new", steady(DAY, 7)).rename(tmp_path / "store")
+    open_link(browser, changing, shared)
+    wait_for(browser, ".failure", "built again, so its version 1 is not the one in this link")
+    assert not texts(browser, ".figures")
+    click(browser, "a", "Open the newest version")
+    wait_for(browser, ".figures")
+    assert texts(browser, "#version") == ["version 1"] and link(browser)["made"] not in shared
+
+
 def test_compared_nights_are_charted_by_their_own_hours(browser, running):
     sign_in(browser, running, f"view=compare&day={NIGHT}&against={NIGHT_BEFORE}")
     wait_for(browser, ".hours .chart")

@@ -9,7 +9,7 @@ _SELECTION |= {"src", "dst", "either", "exclude", "not_src", "not_dst", "service
 PARAMETERS = {
     "days": set(),
     "filling": {"day"},
-    "pin": _SELECTION | {"with_baseline", "before"},
+    "pin": _SELECTION | {"with_baseline", "before", "made"},
     "overview": _SELECTION,
     "hourly": _SELECTION,
     "series": _SELECTION | {"each"},

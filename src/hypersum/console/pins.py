@@ -108,6 +108,7 @@ class Pins:
             "in_link": SO_FAR
             if chosen.so_far
             else _versions_text(dict(sorted((passed_on | baseline | versions).items()))),
+            "made": _made(view, query),
             "snapshot": "~".join(map(self._keep, _parts(view))),
             "each": ("hour" if len(view.manifests) <= HOURLY_DAYS else "day") if is_range else None,
             "files": sum(manifest.files for manifest in view.manifests.values()),
@@ -140,6 +141,21 @@ def view_id(view: View) -> str:
         for m in view.manifests.values()
     ]
     return sha256(repr(marks).encode()).hexdigest()
+
+
+def _made(view: View, query: Query) -> str | None:
+    """Return when its last day's version was made, and refuse a link that has another time for that.
+
+    A folder that is built again gives its versions the same numbers.
+    """
+    times = {
+        f"{m.day}:{m.version}": str(int(1000 * m.created_s)) for m in view.manifests.values() if m.version
+    }
+    named, _, then = query.get("made", "").rpartition(":")
+    if query.get("version") and times.get(named, then) != then:
+        day, _, version = named.partition(":")
+        raise NotFound(f"{day} has been built again, so its version {version} is not the one in this link")
+    return ":".join(max(times.items())) if times and not view.asked.so_far else None
 
 
 def _parts(view: View) -> list[View]:

@@ -1,6 +1,6 @@
 """The four sums by address, protocol, service, tap and time, from the table and with no capture read."""
 
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import Any, Literal, NamedTuple, get_args
 
 import numpy as np
@@ -11,11 +11,11 @@ from hypersum.analysis.kept.conditions import Conditions
 from hypersum.analysis.reader import table
 from hypersum.analysis.reader.columns import as_links
 from hypersum.analysis.reader.view import View
-from hypersum.analysis.shared.rows import largest, link_keys, row_of, taken
+from hypersum.analysis.shared.rows import largest, link_keys, row_of, run_starts, taken
 from hypersum.analysis.shared.selection import COLUMNS, Filter, Lengths, Rollup
 from hypersum.analysis.shared.services import NONE
 from hypersum.errors import HypersumError
-from hypersum.matrix.cells import Cells, Words, concatenate, count_keys
+from hypersum.matrix.cells import Cells, Words, add, concatenate, count_keys
 from hypersum.matrix.keys import Section
 from hypersum.matrix.table import Fields, column_of, folded
 from hypersum.periods import start_s
@@ -127,16 +127,16 @@ class Breakdown:
             else:
                 chunks = table.rows(own, _row_fields(by, conditions), self._columns, names=names)
             day = own.selection.days[0]
+            if conditions.protocols and not {"proto", "service"} & {*by}:
+                chunks = _of_protocols(chunks, conditions.protocols)
+            elif conditions.protocols:
+                chunks = (_with_protocols(rows, conditions.protocols) for rows in chunks)
             for rows in filter(len, (self._narrowed(rows, day) for rows in chunks)):
                 yield _Part(day if {"hour", "minute"} & {*by} else "", names, rows)
 
     def _is_finished(self, rows: Cells) -> bool:
         """Whether the table's rows are listed as they come, so that no later one adds to them."""
-        if rows.section.has_minutes:
-            return bool(rows.section.links) and "minute" in self._by
-        return bool(rows.section.links) and (
-            not self._conditions.protocols or bool({"proto", "service"} & {*self._by})
-        )
+        return bool(rows.section.links) and (not rows.section.has_minutes or "minute" in self._by)
 
     def _keep(self, part: _Part) -> int:
         """Count some finished rows, and keep those that may be listed. Return how many that is."""
@@ -162,11 +162,8 @@ class Breakdown:
         return ~_seconds(part) if self._sort == "time" else column_of(part.rows, self._sort)
 
     def _narrowed(self, rows: Cells, day: str) -> Cells:
-        """Apply the conditions, and leave in the keys only what is listed."""
+        """Apply the times, and leave in the keys only what is listed."""
         by, conditions, section = self._by, self._conditions, rows.section
-        if conditions.protocols:
-            rows = taken(rows, np.isin(Fields(rows).protocol, conditions.protocols))
-            rows = rows if {"proto", "service"} & {*by} else folded(rows, ("tap", "time"))
         if section.has_minutes:
             times_us = (start_s(day) + 60 * Fields(rows).time.astype(np.int64)) * 10**6
             rows = taken(rows, (conditions.from_us <= times_us) & (times_us < conditions.to_us))
@@ -216,6 +213,25 @@ class Breakdown:
             if name == "service"
             else [None if one == NONE else one.partition("/")[0] for one in services]
         )
+
+
+def _with_protocols(rows: Cells, protocols: Sequence[int]) -> Cells:
+    return taken(rows, np.isin(Fields(rows).protocol, protocols))
+
+
+def _of_protocols(chunks: Iterable[Cells], protocols: Sequence[int]) -> Iterator[Cells]:
+    """Add up these protocols' rows of each link. A chunk's last link may go on, so it waits for the next."""
+    last: Cells | None = None
+    for rows in filter(len, (_with_protocols(rows, protocols) for rows in chunks)):
+        rows = folded(rows, ("tap", "time"))
+        if last and last.section is rows.section and (last.keys[0, :-1] == rows.keys[0, :-1]).all():
+            rows = add([last, rows])
+        elif last:
+            yield last
+        start = run_starts(rows.keys[:, :-1])[-1]
+        yield rows[:start]
+        last = rows[start:]
+    yield from [last] if last else ()
 
 
 def _merged(parts: list[_Part]) -> Iterator[_Part]:

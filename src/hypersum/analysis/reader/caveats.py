@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from datetime import UTC, datetime
+from time import time
 from typing import Literal
 
 from msgspec import Struct
@@ -99,7 +100,9 @@ def _of_day(source: Source, selection: Selection, manifest: Manifest, *, is_own:
         yield Caveat(day, "so_far", f"{day} so far: {_snapshot_text(manifest)}")
     elif selection.so_far and not manifest.version:
         yield Caveat(day, "unfinished", f"{doubt}it is not published, and this is {_snapshot_text(manifest)}")
-    elif text := _published_early(manifest):
+    # Whoever asks for a day so far expects it to lack only the hours that are yet to come.
+    is_expected = selection.so_far and is_own and time() < start_s(day) + DAY_S
+    if manifest.version and not is_expected and (text := _published_early(manifest)):
         yield Caveat(day, "early", text)
     if lost := len(manifest.left_out):
         yield Caveat(day, "left_out", f"{day} is incomplete: it leaves out {lost:,} lost files")

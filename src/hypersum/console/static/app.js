@@ -40,7 +40,8 @@ async function follow(link, signal) {
   const draw = async () => {
     drawing = true;
     missed = false;
-    const next = await openPage(link, days, signal);
+    // An open page moves on to a day that has been built again, and says so.
+    const next = await openPage(page?.pins ? { ...link, made: null } : link, days, signal);
     // A page that replaces another is finished out of sight, so that nothing flickers.
     if (page?.pins && next.pins) await loaded(next.element);
     drawing = false;
