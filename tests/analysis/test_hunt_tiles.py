@@ -60,3 +60,21 @@ def test_the_findings_are_the_same_for_any_tiles(hunts):
         assert ("flood", CLIENT) not in named(whole)
         assert [one.services for one in whole if one.address == SCANNER] == [["udp/53"]]
         assert [one.services for one in whole if one.kind == "service"] == [["tcp/80"]]
+
+
+@pytest.mark.parametrize("victim", [VICTIM, "80.0.0.1"])
+def test_a_link_with_more_rows_than_a_scan_holds_is_judged_whole(victim, tmp_path, monkeypatch):
+    net, found = Network(), []
+    for net.day in DAYS[-2:]:
+        net.calls(times(0, 24 * HOUR, 2880), "10.6.0.1", "10.6.0.2", 80, sent=9)
+    net.packets(times(5 * HOUR, 600, 60_000), CLIENT, victim, 3000 + np.arange(60_000), 2000, proto=UDP)
+    net.packets(5 * HOUR, CLIENT, "10.1.0.3", 3000, 2000, proto=UDP)
+    store = net.publish(tmp_path)
+    for scan_cells in 4_000_000, 20_000, 3000:
+        monkeypatch.setattr(scan, "SCAN_CELLS", scan_cells)
+        monkeypatch.setattr(days, "_recent", Recent(1 << 20))
+        found.append(news(open_source(store), site=HOME))
+    assert [(one.kind, one.address, one.peer, one.value) for one in found[0]] == [
+        ("flood", victim, CLIENT, 60_000)
+    ]
+    assert found[1:] == found[:1] * 2

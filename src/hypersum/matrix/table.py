@@ -158,6 +158,21 @@ def folded(cells: Cells, keep: Collection[str]) -> Cells:
     return out if is_in_order else count_keys(out.section, out.keys, out.counts, out.more)
 
 
+def with_lower_ports(rows: Cells, *, keeps_taps: bool) -> Cells:
+    """Clear each row's higher port, and add those that then match. A link is left with few enough to hold."""
+    own, keys = Fields(rows), rows.keys.copy()
+    is_to_lower = own.destination_port == own.lower_port
+    keys[:, -1] = last_words(
+        rows.section,
+        protocol=own.protocol,
+        source_port=np.where(is_to_lower, NONE, own.source_port),
+        destination_port=np.where(is_to_lower, own.destination_port, NONE),
+        tap=own.tap * keeps_taps,
+        time=own.time,
+    )
+    return count_keys(rows.section, keys, rows.counts, rows.more)
+
+
 def links_of(cells: Cells, column: str) -> Cells:
     """Return one of COLUMNS as an ordinary matrix, without zeros."""
     at = COLUMNS.index(column)

@@ -37,7 +37,7 @@ from hypersum.store import durable
 
 R = TypeVar("R")
 
-EDITION = 3  # Of what a profile holds. Raise it with any change to the survey, so that none is read again.
+EDITION = 4  # Of what a profile holds. Raise it with any change to the survey, so that none is read again.
 LEAST_KEPT_CELLS = 2_000_000  # A smaller day is surveyed in a second or two.
 KEPT_FILES = 200  # Of a few MB each.
 # A large day has many scans, so each sends only its largest few records: this many, over its section's cells.

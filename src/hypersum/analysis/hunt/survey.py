@@ -29,6 +29,7 @@ class Survey(Reduction[bytes], frozen=True):
     """Its result is a compressed `Profile`."""
 
     reads_rows: ClassVar[bool] = True
+    tells_taps_apart: ClassVar[bool] = False
     inside: Addresses
     most: Annotated[int, Meta(ge=1, le=MOST)] = MOST  # Of each sort in one scan. The rest are `deferred`.
     floors: Annotated[tuple[float, ...], Meta(min_length=SORTS, max_length=SORTS)] = (1.0,) * SORTS  # Sizes.

@@ -41,6 +41,7 @@ Top = Annotated[int, Meta(ge=1, le=MAX_TOP)]
 
 class Reduction(Struct, Generic[R], frozen=True, tag=True):
     reads_rows: ClassVar[bool] = False  # Whether it takes the table's rows or minutes, in place of links.
+    tells_taps_apart: ClassVar[bool] = True
 
     def apply(self, layers: Sequence[Cells]) -> R:
         raise NotImplementedError

@@ -118,7 +118,7 @@ class Recipe(Struct, frozen=True):
     def keeps_links_whole(self) -> bool:
         """Whether it reduces the table's rows, so that its scans are cut between links and have no edges.
 
-        Only a link that has more rows than a scan may hold comes in parts.
+        A link with more rows than a scan may hold is an edge all the same, with only its lower ports.
         """
         return self.section.in_table and self._each.reads_rows
 

@@ -33,6 +33,7 @@ from hypersum.errors import HypersumError
 from hypersum.matrix.add import summarize_sum
 from hypersum.matrix.cells import Cells, add
 from hypersum.matrix.keys import FIRST, LAST
+from hypersum.matrix.table import with_lower_ports
 from hypersum.matrix.tile import encode
 from hypersum.protocol.jobs import JobSite, Slices
 
@@ -145,12 +146,25 @@ def evaluate(recipe: Recipe, scan: Scan, fetch: Slices) -> Answer:
             size = 1 + section.address_size if rolls or recipe.groups else link_size(section)
             head, layers = _take_edge(layers, size, first=True)
             tail, layers = _take_edge(layers, size, first=False)
+        elif recipe.keeps_links_whole and scan.choices and not section.has_minutes:
+            head, layers = _take_cut_link(recipe, layers, scan.spans[0][0])
+            tail, layers = _take_cut_link(recipe, layers, scan.spans[-1][1])
         if recipe.min_packets > 1 and not section.in_table:
             layers = [layer[layer.counts >= recipe.min_packets] for layer in layers]
         elif recipe.min_packets > 1 and scan.choices:  # Only then are its links whole. See `table.rows`.
             layers = [of_links_with(layer, recipe.min_packets) for layer in layers]
         result = pack(reduction.apply(layers)) if any(layers) else None
         return Answer(tuple(found for found in (head, result, tail) if found is not None))
+
+
+def _take_cut_link(recipe: Recipe, layers: list[Cells], bound: bytes) -> tuple[Edge | None, list[Cells]]:
+    """Take the rows of the link that a scan's bound lies in, if any, to be reduced with all its others."""
+    link = bound[: link_size(recipe.section)]
+    if link == bound or not any(parts := [layer.between(link, after(link)) for layer in layers]):
+        return None, layers
+    fewer = (with_lower_ports(part, keeps_taps=recipe.reduction.tells_taps_apart) for part in parts)
+    others = [layer.between(FIRST, link) or layer.between(after(link), LAST) for layer in layers]
+    return Edge(link, tuple(encode([part]) for part in fewer)), others
 
 
 def _take_edge(layers: list[Cells], size: int, *, first: bool) -> tuple[Edge | None, list[Cells]]:
