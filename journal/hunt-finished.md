@@ -12,7 +12,7 @@
 | A scan kept the first 1,024 ports that a host served | Which new services were found | The lowest 1,024 are kept, by each scan and again when they are joined |
 
 Keeping the busiest 64 of the whole would also have been the same for any tiles, but still wrong. Keeping every served port would have let one tarpit cut all other hosts' services.
-`test_hunt_tiles.py` compares whole findings at three sizes of tiles and scans, with the table and without. One dependence is left: a single link with more rows than a scan holds, which is four million, is judged in parts.
+`test_hunt_tiles.py` compares whole findings at three sizes of tiles and scans, with the table and without. A single link with more rows than a scan holds was judged in parts, until [R1302](bugs/R1302.md).
 
 ## The 45 cases
 

@@ -13,5 +13,8 @@ Status: fixed.
 | Take its whole hour | A steady subnet's hours would hide any flood of under three hours' traffic |
 | Always take an hour that is too small for a record to have had 600 packets | One thinned day would hide every quiet host's flood of under 1,800. It is done only if all earlier days are thinned |
 
-- **What is left:** A weekly burst of 240 to 600 packets is still a flood if only the thinned day had it. So is a burst that has moved to another hour.
-- **Test:** `test_a_hunt_has_every_destinations_hours_after_its_minutes_have_gone`, and `test_a_routine_burst_is_no_flood_beside_thinned_days` with the three after it, in `tests/analysis/test_table_edges.py`.
+A weekly burst of 240 to 600 packets was still a flood if only the thinned day had it, since a profile records no hour of under 600. So was a burst that had moved to another hour.
+Now whatever would stand out beside empty minutes gets its exact hours from the rows, and is judged again. Any hour of the thinned day that has twice the hunted day's may have held the burst. Exact hours also show a small flood where all earlier days are thinned, which the last option above hid.
+
+- **Cost:** Beside a thinned day, the measures of minutes are judged twice, and up to 833 hosts' rows are read for each. A quiet host's flood is hidden if another hour of the thinned day had a third of its size more, and twice as much.
+- **Test:** `test_a_hunt_has_every_destinations_hours_after_its_minutes_have_gone`, and `test_a_routine_burst_is_no_flood_beside_thinned_days` with the five after it, in `tests/analysis/test_table_edges.py`.

@@ -141,6 +141,26 @@ def test_one_thinned_day_hides_no_small_flood_of_a_quiet_host():
     assert floods(lambda day, age: burst(day, 1, 4, 100) * (not age), 8, 1) == ["10.1.1.0"]
 
 
+@pytest.mark.parametrize("hour", [3, 15], ids=["same hour", "moved"])
+@pytest.mark.parametrize("packets", [4, 30], ids=["small", "large"])
+def test_a_weekly_burst_that_only_a_thinned_day_had_is_no_flood(hour, packets):
+    def facts_of(day, age):
+        own = [one._replace(minute=60 * (hour if age else 3)) for one in burst(day, 1, packets, 100)]
+        return own * (age % 7 == 0) + [
+            fact(60 * at, "80.0.0.8", "10.9.0.2", 500, day=day) for at in range(24)
+        ]
+
+    assert floods(facts_of, 8, 1) == []
+
+
+def test_a_thinned_days_small_steady_hours_hide_no_small_flood():
+    def facts_of(day, age):
+        steady = [fact(at, "80.0.1.1", "10.1.1.0", 4, day=day) for at in range(1440)]
+        return steady + burst(day, 1, 3, 100) * (not age)
+
+    assert floods(facts_of, 8, 1) == floods(facts_of, 4, 3) == ["10.1.1.0"]
+
+
 def test_new_links_without_opens_keep_their_bytes_in_a_roll_up():
     today = [fact(1, "10.0.0.1", "10.1.0.1", opens=1), fact(1, "10.0.0.2", "10.1.0.2", 50)]
     store = Tables().add([fact(1, "10.7.0.1", "10.7.0.2", day=EVE)]).add(today)

@@ -6,7 +6,7 @@ kept on disk, so that a daily hunt reads only the new day.
 
 import os
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from hashlib import sha256
 from pathlib import Path
@@ -28,7 +28,7 @@ from hypersum.analysis.shared.addresses import Addresses
 from hypersum.analysis.shared.recent import Recent
 from hypersum.analysis.shared.selection import COLUMNS, Filter
 from hypersum.analysis.shared.threads import each
-from hypersum.errors import HypersumError
+from hypersum.errors import Corrupt, HypersumError, NotFound
 from hypersum.forks import cached
 from hypersum.matrix.keys import Section
 from hypersum.periods import HOURS, WHOLE_DAY
@@ -46,6 +46,14 @@ SCAN_RECORDS, LEAST_SCAN_RECORDS = 5 * 10**10, 64
 LINKS = Section.SRC4, Section.SRC6, Section.DST4, Section.DST6
 
 _recent = Recent[str, bytes](64 << 20)
+
+
+class LostTable(NotFound):
+    """No sound copy was found of some part of a day's table."""
+
+    def __init__(self, day: str, error: HypersumError) -> None:
+        super().__init__(str(error))
+        self.day, self.error = day, error
 
 
 @dataclass(frozen=True)
@@ -104,7 +112,17 @@ class Day:
         by = Filter(dst=rows) if section.by_destination else Filter(src=rows)
         chosen = self.view.where(filter=self.view.selection.filter & by).selection
         section = section.rows if self.has_table and section.has_links else section
-        return sweep(self.view.source, self._layers(), recipe_of(chosen, section, reduction))
+        with self._reading():
+            yield from sweep(self.view.source, self._layers(), recipe_of(chosen, section, reduction))
+
+    @contextmanager
+    def _reading(self) -> Iterator[None]:
+        try:
+            yield
+        except (NotFound, Corrupt) as error:
+            if isinstance(error, LostTable) or self.view.lack("bytes"):
+                raise
+            raise LostTable(self.name, error) from error
 
     def _layers(self) -> Pages:
         view, chosen = self.view, self.view.selection
@@ -117,6 +135,10 @@ class Day:
         return pages_of([view.where(hours=own, column=column) for column in columns for own in hours])
 
     def profile(self, inside: Addresses, *, only_received: bool = False) -> Profile:
+        with self._reading():
+            return self._profile(inside, only_received)
+
+    def _profile(self, inside: Addresses, only_received: bool) -> Profile:
         whole = self.view.whole(self.name)
         cells = (whole.periods[WHOLE_DAY].cells or 0) if WHOLE_DAY in whole.periods else 0
         sections = [own.minutes if own.by_destination and self.has_minutes else own for own in LINKS]

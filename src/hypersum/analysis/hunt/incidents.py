@@ -16,6 +16,7 @@ from hypersum.analysis.hunt.measures import UNITS, Measure
 from hypersum.analysis.hunt.traffic import MAX_SUSPECTS, Describe, Suspect, Way, summed
 from hypersum.analysis.shared.addresses import Addresses, Words
 from hypersum.analysis.shared.notation import prefix_range
+from hypersum.analysis.shared.services import port_of
 from hypersum.analysis.shared.threads import each
 from hypersum.forks import cached
 from hypersum.matrix.keys import Section
@@ -29,6 +30,7 @@ SMALL_BYTES = 100  # A packet that carries nothing.
 ANSWERED = 0.8  # A share of links.
 STRAYS = 64  # A scan with so many times the targets of another includes it.
 CROWD_LINKS = 10  # More findings of one kind on a host's links are one.
+SERVICE_SHARE = 0.1  # A service with less of a finding's packets isn't named.
 WIDEST = {4: 16, 16: 32}  # Flooded subnets within a prefix of so many bits are one incident.
 
 SCANS = Measure.NEIGHBOURS, Measure.PEERS, Measure.PROBES, Measure.TOUCHED
@@ -81,6 +83,8 @@ class Incident:
     kind: Kind
     event: Event
     traffic: Traffic
+    port: int | None = None  # Of a flood that has just one,
+    part: Traffic | None = None  # and the traffic with that.
 
     @property
     def victim(self) -> bytes:
@@ -310,6 +314,17 @@ def kind_of(event: Event, traffic: Traffic) -> Kind | None:
         return "flood" if hourly >= FLOOD_PACKETS else "change"
     is_unasked = REPLIES * received.packets < sent.packets and not _may_be_bulk(sent)
     return "flood" if is_unasked and hourly >= FLOOD_PACKETS else "transfer"
+
+
+def port_of_flood(flood: Incident, before: Way) -> int | None:
+    """Return the port of the one service that has all its rise, given what those hours got `before`."""
+    now, old = (summed(way.requests, way.replies) for way in (flood.traffic.received, before))
+    usual = dict(old.tolist())
+    risen = {service: own for service, own in now.tolist() if own >= RISE * usual.get(service, 0)}
+    service = max(risen, key=risen.__getitem__, default=0)
+    rise = max(sum(risen.values()), flood.event.value - flood.event.usual, flood.traffic.burst)
+    is_all = port_of(service) >= 0 and risen[service] >= (1 - SERVICE_SHARE) * rise and len(now) > 1
+    return port_of(service) if is_all else None
 
 
 def _may_be_bulk(way: Way) -> bool:

@@ -154,7 +154,11 @@ class Series:
         thinned = [at for at, day in enumerate(days) if at and day.is_thinned and measure in BY_MINUTE]
         for at in thinned:
             lost = lost_peaks(
-                measure, days[0].profile, days[at].profile, is_unknown=len(thinned) == len(days) - 1
+                measure,
+                days[0].profile,
+                days[0].heard,
+                days[at].profile,
+                is_unknown=len(thinned) == len(days) - 1,
             )
             hunted = numbers[: len(own[0])]
             self.bounds[hunted, at, 0] = np.maximum(self.bounds[hunted, at, 0], lost)

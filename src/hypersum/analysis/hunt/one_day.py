@@ -2,26 +2,31 @@
 
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cache, partial
+from itertools import islice
+
+from msgspec import structs
 
 from hypersum.analysis.hunt.beacons import beacons
 from hypersum.analysis.hunt.days import Day
 from hypersum.analysis.hunt.findings import Direction, Finding, Note
 from hypersum.analysis.hunt.incidents import (
+    OF_OPENS,
     SCANS,
     Incident,
     Traffic,
     is_plain_flood,
     kind_of,
     one_each,
+    port_of_flood,
     suspect_of,
     traffic_of,
     without_answers,
     without_effects,
 )
 from hypersum.analysis.hunt.judging import FEW, MIN_DAYS, RISE, Event, Past, Series, series_of
-from hypersum.analysis.hunt.measures import MEASURE_SHIFT, Measure
+from hypersum.analysis.hunt.measures import BY_MINUTE, HOST, MEASURE_SHIFT, SORT, Measure, address_of
 from hypersum.analysis.hunt.ordinary import (
     FULL_SHARE,
     STRAY_SHARE,
@@ -32,10 +37,11 @@ from hypersum.analysis.hunt.ordinary import (
 )
 from hypersum.analysis.hunt.site import Site
 from hypersum.analysis.hunt.taps import tap_outages
-from hypersum.analysis.hunt.traffic import MAX_SUSPECTS, Suspect
+from hypersum.analysis.hunt.thinned_days import with_hours
+from hypersum.analysis.hunt.traffic import MAX_SUSPECTS, Suspect, Way
 from hypersum.analysis.hunt.writing import Writer
 from hypersum.analysis.reader.view import View
-from hypersum.analysis.shared.addresses import Addresses
+from hypersum.analysis.shared.addresses import Addresses, Words
 from hypersum.analysis.shared.selection import Filter
 from hypersum.analysis.shared.threads import each
 from hypersum.analysis.shared.times import days_text
@@ -129,7 +135,8 @@ class Hunt:
             found = (one for one in found if one.kind != "transfer" or one.event.score >= RISE**2)
         if self.is_glance:
             found = (one for one in found if is_plain_flood(one))
-        yield from map(self.writer.finding, self._without_carpets_sources(without_effects(list(found))))
+        incidents = self._without_carpets_sources(without_effects(list(found)))
+        yield from map(self.writer.finding, self._with_own_traffic(incidents))
 
     def _without_carpets_sources(self, found: list[Incident]) -> list[Incident]:
         """Drop the scans that went mostly to flooded subnets. Inside hosts must be a crowd for that."""
@@ -194,13 +201,62 @@ class Hunt:
             if measure is Measure.PULSE:
                 earlier = [days[at] for at in able[1:]]
                 return beacons(Series(measure, own), earlier, most, with_habits=self.lists_recurring)
-            judged = series_of(measure, own, partial(shared, able=tuple(able)))
-            return judged.events(has_home, most, with_habits=self.lists_recurring)
+
+            def events(pasts: Sequence[Past]) -> list[Event]:
+                judged = series_of(measure, pasts, partial(shared, able=tuple(able)))
+                return judged.events(has_home, most, with_habits=self.lists_recurring)
+
+            if measure not in BY_MINUTE or not any(past.is_thinned for past in own[1:]):
+                return events(own)
+            # What stands out if the minutes that have gone were empty is judged again, by its exact hours.
+            found = events([replace(past, is_thinned=False) for past in own])
+            whole = [self.day, *(days[at] for at in able[1:])]
+            return found and events(self._with_hours(found, whole, own))
 
         measures = sorted(
             own for own in self.day.measures - {Measure.PACKETS} if own.is_received or not self.is_glance
         )
         return [event for found in each(judge, measures) for event in found]
+
+    def _with_hours(self, events: Sequence[Event], days: Sequence[Day], pasts: Sequence[Past]) -> list[Past]:
+        """Give the hunted day and the thinned ones the hours of these events' hosts, however small."""
+        measure, suspects = events[0].measure, {event.host: suspect_of(event) for event in events}
+        hosts = set(islice(suspects, MAX_SUSPECTS // len(HOURS)))
+
+        def hosts_of(records: Words) -> list[bytes]:
+            return [address_of(record[HOST], int(record[SORT])) for record in records]
+
+        def count(day: Day, records: Words) -> list[int]:
+            ends = ((suspects[host].first, suspects[host].last) for host in hosts_of(records))
+            found = traffic_of(
+                day, [Suspect(*own, (hour,)) for own in ends for hour in HOURS], self.site.inside
+            )
+            return [one.received.opens if measure in OF_OPENS else one.received.packets for one in found]
+
+        records = pasts[0].profile.of(measure)
+        records = records[[host in hosts for host in hosts_of(records)]]
+        return [
+            replace(past, profile=with_hours(past.profile, measure, records, partial(count, day)))
+            if past.is_thinned or past is pasts[0]
+            else past
+            for day, past in zip(days, pasts, strict=True)
+        ]
+
+    def _with_own_traffic(self, found: Sequence[Incident]) -> list[Incident]:
+        """Give each flood that is of one port those packets alone, without its victim's other traffic."""
+        floods = [one for one in found if one.kind == "flood" and one.event.measure.is_received]
+        floods = [one for one in floods if self.day.has_table and len(one.traffic.services) > 1]
+        suspects, inside = [suspect_of(one.event) for one in floods], self.site.inside
+        eve = next((old for old in self.earlier if old.has_table), None)
+        before = traffic_of(eve, suspects, inside) if eve else [Traffic(Way(), Way(), Way())] * len(floods)
+        ports = {id(one): port_of_flood(one, old.received) for one, old in zip(floods, before, strict=True)}
+        narrower = {
+            id(one): structs.replace(own, port=port)
+            for one, own in zip(floods, suspects, strict=True)
+            if (port := ports[id(one)]) is not None
+        }
+        parts = dict(zip(narrower, traffic_of(self.day, [*narrower.values()], inside), strict=True))
+        return [replace(one, port=ports.get(id(one)), part=parts.get(id(one))) for one in found]
 
     def _without_hidden(self, events: Sequence[Event], quiet: Sequence[Finding]) -> list[Event]:
         """Drop the silences of the hosts whose taps were quiet, going by the last day before each."""

@@ -3,6 +3,7 @@
 journal/hunt-on-the-table.md says why it works as it does.
 """
 
+import dataclasses
 import re
 from collections import Counter
 from collections.abc import Callable, Collection, Hashable, Iterable, Sequence
@@ -13,6 +14,7 @@ from functools import cache
 from msgspec.structs import replace
 
 from hypersum.analysis.hunt.contacts import contacts
+from hypersum.analysis.hunt.days import LostTable
 from hypersum.analysis.hunt.findings import Direction, Finding, Note, first_id_of, numbered
 from hypersum.analysis.hunt.largest import largest, leaders_of
 from hypersum.analysis.hunt.one_day import Hunt
@@ -154,7 +156,7 @@ def hunt(
         wanted = most if opened.manifests or not lists_largest else min(most, 4 * MAX_GUESSED)
         lists, notes = (recurring and not is_glance, is_glance, wanted), (on_note, on_lack, on_baseline)
         one = Hunt(own, opened, site, options, [*narrowed, *taps], *lists, *notes)
-        for tier, finding in _of_day(one, chosen.hours_of(day), lists_largest=lists_largest, on_note=on_note):
+        for tier, finding in _of_readable(one, chosen.hours_of(day), lists_largest=lists_largest):
             name = lasting.get(first_id_of(finding.id), finding.id)
             if (first := found.get(name)) and first[1].day != day:
                 why = f"{first[1].why}; it went on in hours {hours_text(finding.hours)} of {day}"
@@ -210,6 +212,25 @@ def _short_list(ranked: Sequence[Ranked]) -> list[Ranked]:
             turns[at] = counts[finding.kind]
     cut = set(sorted(turns, key=turns.__getitem__)[MAX_GUESSED:])
     return [own for at, own in enumerate(ranked) if at not in cut]
+
+
+def _of_readable(one: Hunt, hours: Collection[int], *, lists_largest: bool) -> list[Ranked]:
+    """Hunt a day, by the links alone of any days whose tables turn out to be lost."""
+    try:
+        return _of_day(one, hours, lists_largest=lists_largest, on_note=one.on_note)
+    except LostTable as lost:
+        side = "view" if lost.day == one.day.name else "past"
+        view: View = getattr(one, side)
+        known = view.whole(lost.day)
+        # A table that has only been replaced isn't lost, and a follower waits for its own day's.
+        if view.selection.so_far and (side == "view" or not known.version):
+            raise lost.error from None
+        if view.store.manifest(lost.day, version=known.version).table != known.table:
+            raise lost.error from None
+        one.on_note(f"{lost.day}: only its links are compared, since its table can't be read: {lost}")
+        view = view.without_table(lost.day, "a part of its table is lost")
+    one = dataclasses.replace(one, view=view) if side == "view" else dataclasses.replace(one, past=view)
+    return _of_readable(one, hours, lists_largest=lists_largest)
 
 
 def _of_day(one: Hunt, hours: Collection[int], *, lists_largest: bool, on_note: Note) -> list[Ranked]:

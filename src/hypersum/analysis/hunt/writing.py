@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from hypersum.analysis.hunt.days import Day
 from hypersum.analysis.hunt.findings import Direction, Finding, command, direction_of, finding_id, numbered
-from hypersum.analysis.hunt.incidents import ANSWERED, OF_OPENS, SCANS, Incident, Traffic
+from hypersum.analysis.hunt.incidents import ANSWERED, OF_OPENS, SCANS, SERVICE_SHARE, Incident, Traffic
 from hypersum.analysis.hunt.judging import Event
 from hypersum.analysis.hunt.measures import BY_MINUTE, UNITS, Measure
 from hypersum.analysis.hunt.traffic import Way
@@ -20,7 +20,7 @@ from hypersum.analysis.shared.services import service_text
 from hypersum.analysis.shared.times import hours_text
 from hypersum.periods import HOURS
 
-SERVICES, SERVICE_SHARE = 3, 0.1  # A service with less of a finding's packets isn't named.
+SERVICES = 3  # That a finding names.
 
 _DID = {
     Measure.PORTS: "called {value} of {peer}",
@@ -65,6 +65,7 @@ class Writer:
             names = ["from", host] if kind == "change" else [host, str(event.port)]
             names += ["more"] * (event.measure is Measure.LOAD)
         way, is_sure = self._direction(incident)
+        why = self._why(incident, host, peer or "") + f"; it began on {since}" * bool(event.run)
         finding = Finding(
             id=numbered(finding_id(since, kind, *names), event.number),
             kind=kind,
@@ -73,7 +74,7 @@ class Writer:
             hours=list(event.hours),
             value=event.value,
             baseline=event.usual,
-            why=self._why(incident, host, peer or "") + f"; it began on {since}" * bool(event.run),
+            why=why,
             command=self.command(
                 () if event.measure is Measure.SENT else event.hours,
                 host,
@@ -92,6 +93,9 @@ class Writer:
         finding = self.described(
             finding, traffic, is_received=is_turned or event.measure.is_received, event=event
         )
+        if incident.part:  # Minutes have no ports, so its start and its rate go by all.
+            own = self.described(replace(finding, why=why), incident.part, is_received=True, event=event)
+            finding = replace(own, start=finding.start, rate=finding.rate if finding.start else own.rate)
         if not event.is_news:
             like = "it did the like on earlier days" if event.is_habit else "such events are common here"
             finding = replace(finding, why=f"{finding.why}; {like}")
@@ -149,8 +153,9 @@ class Writer:
             )
         if measure.is_received:
             whose = "their" if event.bits and not measure.is_of_subnet else "its"
-            sources = counted(received.links, "links" if event.bits else "sources")
-            why += f"; all {whose} packets of {hours} came from {sources}"
+            sources = counted((incident.part or traffic).received.links, "links" if event.bits else "sources")
+            which = "" if incident.port is None else f" with port {incident.port}"
+            why += f"; all {whose} packets of {hours}{which} came from {sources}"
             if received.blind and sent.packets > received.packets:  # Uploads to them would look the same.
                 why += f", and it sent {sent.packets:,}"
             if (

@@ -41,7 +41,7 @@ from hypersum.matrix.cells import Cells
 from hypersum.matrix.keys import Section, addressed_sections
 from hypersum.matrix.summary import Summary, merge
 from hypersum.periods import HOURS, parse_day
-from hypersum.plan.manifest import SHORT_TOP, Manifest, Part, Period
+from hypersum.plan.manifest import SHORT_TOP, Manifest, Part, Period, Table
 from hypersum.plan.pages import shortened
 from hypersum.plan.table import may_come
 from hypersum.store.source import Source
@@ -206,6 +206,12 @@ class View:
         own = {day: self.source.narrowed(manifest) for day, manifest in found.items()}
         view = self._with(manifests=self.manifests | own, found={**self.found, **found})
         return view._after(self.earlier.asked if self.earlier else None)
+
+    def without_table(self, day: str, why: str) -> "View":
+        """Take a day that it has looked up to have only its links, as views beside it then will."""
+        manifest = replace(self.whole(day), table=Table(lacks=why), measured=None)
+        own = {day: self.source.narrowed(manifest)} if day in self.manifests else {}
+        return self._with(manifests=self.manifests | own, found={**self.found, day: manifest})
 
     def _with(self, **changes: Any) -> "View":
         """Return a plain view, since what a subclass holds is true only of its own cells."""

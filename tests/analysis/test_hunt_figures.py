@@ -1,0 +1,49 @@
+"""A flood is described without its victim's other traffic, and a lost table fails no hunt."""
+
+import os
+
+import numpy as np
+import pytest
+
+from hypersum.analysis.reader import measured
+from hypersum.analysis.reader.store import open_source
+from hypersum.plan.pages import tiles_of
+from tests.support.analysis.hunts import DAYS, HOME, named, news
+from tests.support.analysis.network import HOUR, UDP, Network, ip, times
+
+SERVER = "10.1.0.4"
+
+
+def network(ports=(123,), seconds=120):
+    net = Network()
+    for net.day in DAYS[-2:]:
+        net.calls(times(0, 24 * HOUR, 9600), np.resize(ip("60.0.0.1", 400, 257), 9600), SERVER, 443)
+    sources = np.resize(ip("72.0.0.1", 300, 257), 9000)
+    net.packets(times(9 * HOUR, seconds, 9000), sources, SERVER, np.resize(ports, 9000), 40000, proto=UDP)
+    return net
+
+
+@pytest.mark.parametrize("seconds", [120, HOUR])
+def test_a_flood_of_one_port_has_only_its_own_sources_and_bytes(seconds, tmp_path):
+    (flood,) = news(open_source(network(seconds=seconds).publish(tmp_path)), site=HOME)
+    assert "all its packets of hour 9 with port 123 came from 300 sources" in flood.why
+    assert (flood.received_bytes, flood.sent_bytes, flood.services) == (9000 * 60, 0, ["udp/123"])
+    assert flood.start == f"{DAYS[-1]}T09:00:00Z"
+
+
+def test_a_flood_of_two_ports_loses_neither(tmp_path):
+    (flood,) = news(open_source(network((123, 123, 53)).publish(tmp_path)), site=HOME)
+    assert "all its packets of hour 9 came from 700 sources" in flood.why
+    assert flood.received_bytes > 9000 * 60 and {"udp/123", "udp/53"} <= {*flood.services}
+
+
+@pytest.mark.parametrize("days", [DAYS[-1:], DAYS[-2:-1], DAYS[-2:]], ids=["hunted", "earlier", "both"])
+def test_a_day_whose_table_has_lost_a_tile_is_hunted_by_its_links(days, tmp_path):
+    source, notes = open_source(store := network().publish(tmp_path)), []
+    for day in days:
+        for part in measured.table_of(source, source.manifest(day)).tile_lists():
+            for ref in (ref for tile in tiles_of(source.part(part)) for ref in tile.refs):
+                with open(store / "blobs" / ref.blob, "r+b") as file:
+                    os.pwrite(file.fileno(), bytes(ref.size), ref.offset)
+    assert ("flood", SERVER) in named(news(source, site=HOME, on_note=notes.append))
+    assert sorted(note[:10] for note in notes if "its table can't be read" in note) == sorted(days)
