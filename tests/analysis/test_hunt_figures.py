@@ -43,7 +43,7 @@ def test_a_day_whose_table_has_lost_a_tile_is_hunted_by_its_links(days, tmp_path
     for day in days:
         for part in measured.table_of(source, source.manifest(day)).tile_lists():
             for ref in (ref for tile in tiles_of(source.part(part)) for ref in tile.refs):
-                with open(store / "blobs" / ref.blob, "r+b") as file:
+                with (store / "blobs" / ref.blob).open("r+b") as file:
                     os.pwrite(file.fileno(), bytes(ref.size), ref.offset)
     assert ("flood", SERVER) in named(news(source, site=HOME, on_note=notes.append))
     assert sorted(note[:10] for note in notes if "its table can't be read" in note) == sorted(days)

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+from datetime import date
 
 import numpy as np
 import pytest
@@ -219,13 +220,29 @@ def test_the_console_takes_the_same_files(folder):
         (b"scan,10.0.0.1,2027-01-01", "a scan has no peer"),
         (b"scan,10.0.0.1,,1/2/27", "not a date"),
         (b"scan,printer", "not an address"),
-        ("scan,10.0.0.1".encode("utf-16"), "not CSV in UTF-8"),
+        (b"PK\3\4\0\0", "this is not text"),
     ],
 )
 def test_a_known_file_that_is_wrong_is_refused(tmp_path, row, cause):
     (tmp_path / "known.csv").write_bytes(row)
     with pytest.raises(HypersumError, match=cause):
         Known.read(tmp_path / "known.csv")
+
+
+@pytest.mark.parametrize("mark", ",;\t|")
+@pytest.mark.parametrize(("encoding", "end"), [("utf-8-sig", "\r"), ("cp1252", "\r\n"), ("utf-16", "\n")])
+def test_a_known_file_is_read_as_a_spreadsheet_saves_it(tmp_path, mark, encoding, end):
+    rows = [
+        ["# ours, so far; ask"],
+        ["Kind", "address"],
+        ["scan", "10.0.0.4", "internal", "2027-03-31", "a, b; c"],
+    ]
+    rows += [['"quiet-tap"', "Zürich"]]
+    (tmp_path / "known.csv").write_bytes(end.join(map(mark.join, rows)).encode(encoding))
+    assert Known.read(tmp_path / "known.csv").by_kind == {
+        "scan": [((b"\n\0\0\4",) * 2, "internal", date(2027, 3, 31))],
+        "quiet-tap": [("Zürich", None, date.max)],
+    }
 
 
 @pytest.mark.parametrize("packets", [30_000, pytest.param(1500, marks=WHOLE_WEEK)])

@@ -8,6 +8,7 @@ import pytest
 
 from hypersum.analysis.lists import plain, reader
 from hypersum.analysis.lists.reader import AmbiguousList
+from hypersum.analysis.query.groups import Groups
 from hypersum.analysis.query.stats import parse_zones
 from hypersum.analysis.reader.labels import Labels
 from hypersum.analysis.shared.addresses import Addresses
@@ -416,6 +417,9 @@ def test_labels_get_the_same_refusals_and_choices(tmp_path, table, choice, neigh
     with pytest.raises(AmbiguousList, match="Write --labels") as refusal:
         Labels([path := save(tmp_path, table)])
     assert f"{path}:{choice}" in advised(refusal, path)
+    with pytest.raises(AmbiguousList) as of_groups:
+        Groups(str(path))
+    assert str(of_groups.value) == str(refusal.value).replace("--labels ", "")
     labels = Labels([tmp_path / f"list:{choice}"])
     assert (labels.of("10.0.0.1"), labels.of("10.0.0.9")) == ("Guest network", neighbours)
 

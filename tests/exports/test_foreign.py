@@ -5,6 +5,7 @@ import io
 import json
 import os
 import tarfile
+from decimal import Decimal
 
 import numpy as np
 import pandas
@@ -249,3 +250,22 @@ def test_a_groups_name_is_refused_as_what_it_is(tmp_path, group, cause):
     (path := tmp_path / "groups.csv").write_text(f"src,dst,packets\n{group},10.0.0.1,3\n")
     with pytest.raises(hypersum.HypersumError, match=cause):
         hypersum.read(path)
+
+
+def table_with(packets, src=None):
+    return pyarrow.table(
+        {"src": src or ["10.0.0.1", "10.0.0.2"], "dst": ["10.0.0.9"] * 2, "packets": packets}
+    )
+
+
+def test_the_decimal_sums_of_sql_are_read_exactly():
+    assert hypersum.read(table_with(pyarrow.array([2**60, 1], pyarrow.decimal128(38, 0)))).sum() == 2**60 + 1
+    assert hypersum.read(table_with(pyarrow.array([Decimal("0.25"), Decimal(1)]))).sum() == 1.25
+    with pytest.raises(HypersumError, match="out of bounds"):
+        hypersum.read(table_with(pyarrow.array([2**64, 1], pyarrow.decimal128(38, 0))))
+
+
+def test_addresses_may_be_categories_of_string_views():
+    names = pyarrow.array(["10.0.0.7", "10.0.0.8"], pyarrow.string_view())
+    found = hypersum.read(table_with([3, 4], pyarrow.DictionaryArray.from_arrays([1, 0], names)))
+    assert (found["10.0.0.8", :].sum(), found["10.0.0.7", :].sum()) == (3, 4)

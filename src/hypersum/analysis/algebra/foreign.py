@@ -311,8 +311,8 @@ class _Reader:
             if any(batch[name].null_count for name in ("src", "dst", value)):
                 raise HypersumError("a row has an empty cell")
             self._units.add("packets" if value == "value" else value)
-            src, dst = (batch[name].cast(pa.string()) for name in ("src", "dst"))
-            numbers = batch[value].to_numpy(zero_copy_only=False)
+            src, dst = (_as_text(batch[name]) for name in ("src", "dst"))
+            numbers = _as_numbers(batch[value]).to_numpy(zero_copy_only=False)
             is_ipv6 = [pc.match_substring(end, ":").to_numpy(zero_copy_only=False) for end in (src, dst)]
             if (mixed := np.flatnonzero(is_ipv6[0] != is_ipv6[1])).size:
                 raise HypersumError(f"{src[mixed[0]]} and {dst[mixed[0]]} are not of one family")
@@ -364,6 +364,20 @@ class _Reader:
             parts[:] = [(cells.keys, cells.counts)]
         self._size = sum(len(parts[0][0]) for parts in self._parts.values())
         check_size(self._size, self._max_cells)
+
+
+def _as_text(column: pa.Array) -> pa.Array:
+    """Arrow can't cast a dictionary of string views in one step, and Polars' categories are such."""
+    if pa.types.is_dictionary(column.type):
+        return column.dictionary.cast(pa.string()).take(column.indices)
+    return column.cast(pa.string())
+
+
+def _as_numbers(column: pa.Array) -> pa.Array:
+    """SQL's sums of integers are decimals without a fraction, and stay exact."""
+    if not pa.types.is_decimal(column.type):
+        return column
+    return column.cast(pa.float64() if column.type.scale > 0 else pa.int64())
 
 
 def _caveats_in(schema: pa.Schema) -> list[str]:

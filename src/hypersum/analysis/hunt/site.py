@@ -1,6 +1,8 @@
 """What an analyst tells a hunt: the site's addresses, the findings to dismiss, and the feed to watch."""
 
 import csv
+import io
+import re
 from collections import defaultdict
 from dataclasses import dataclass, field
 from datetime import date
@@ -8,6 +10,8 @@ from pathlib import Path
 from typing import NamedTuple, get_args
 
 from hypersum.analysis.hunt.findings import Direction, Finding, Kind
+from hypersum.analysis.lists.reader import read_text
+from hypersum.analysis.lists.text import SEPARATORS
 from hypersum.analysis.shared.addresses import Addresses
 from hypersum.analysis.shared.notation import Range, parse_range
 from hypersum.errors import HypersumError
@@ -16,6 +20,8 @@ COLUMNS = ["kind", "address", "peer", "until"]
 MAX_KNOWN = 10_000
 # These can't be the internet's, so they are inside unless the analyst says what is.
 PRIVATE = ("10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "fc00::/7")
+# A row begins with one word, so the mark after that is the table's separator.
+_AFTER_A_KIND = re.compile(rf"""(?:^|(?<=\r)) *"?[\w-]+"? *([{"".join(SEPARATORS)}])""", re.MULTILINE)
 
 
 class Dismissal(NamedTuple):
@@ -35,20 +41,23 @@ class Known:
         """Read rows of `kind,address,peer,until`. The last two may be empty, and remarks may follow."""
         found, number = defaultdict[str, list[Dismissal]](list), 0
         try:
-            with path.expanduser().open(encoding="utf-8-sig", newline="") as file:
-                for number, row in enumerate(csv.reader(file, skipinitialspace=True), 1):
-                    cells = [cell.strip() for cell in [*row, *[""] * len(COLUMNS)]][: len(COLUMNS)]
-                    is_heading = all(
-                        cell.lower() in (name, "") for cell, name in zip(cells, COLUMNS, strict=True)
-                    )
-                    if number > MAX_KNOWN:
-                        raise HypersumError(f"the file may have {MAX_KNOWN:,} rows: use prefixes")
-                    if not is_heading and not cells[0].startswith("#"):
-                        found[cells[0].lower()].append(_dismissal(*cells))
+            text = read_text(path.expanduser())
         except OSError as error:
             raise HypersumError(f"{path}: {error.strerror}") from error
-        except (UnicodeError, csv.Error):
-            raise HypersumError(f"{path} is not CSV in UTF-8: save it as that") from None
+        mark = _AFTER_A_KIND.search(text)
+        rows = csv.reader(io.StringIO(text, None), delimiter=mark[1] if mark else ",", skipinitialspace=True)
+        try:
+            for number, row in enumerate(rows, 1):
+                cells = [cell.strip() for cell in [*row, *[""] * len(COLUMNS)]][: len(COLUMNS)]
+                is_heading = all(
+                    cell.lower() in (name, "") for cell, name in zip(cells, COLUMNS, strict=True)
+                )
+                if number > MAX_KNOWN:
+                    raise HypersumError(f"the file may have {MAX_KNOWN:,} rows: use prefixes")
+                if not is_heading and not cells[0].startswith("#"):
+                    found[cells[0].lower()].append(_dismissal(*cells))
+        except csv.Error as error:
+            raise HypersumError(f"{path}, line {rows.line_num}: {error}") from None
         except HypersumError as error:
             raise HypersumError(f"{path}, row {number}: {error}") from None
         return cls(dict(found))

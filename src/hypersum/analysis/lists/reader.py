@@ -110,10 +110,14 @@ class Table:
         typed_as: str,
         *,
         of_labels: bool = False,
+        option: str = "",
         on_note: Callable[[str], None] = _warn,
     ) -> None:
-        """`typed_as` is what the user writes before `:CHOICE`. It is empty for pasted lines."""
-        self._name, self._typed_as, self._of_labels = name, typed_as, of_labels
+        """`typed_as` is what the user writes before `:CHOICE`. It is empty for pasted lines.
+
+        Advice puts the `option` before that.
+        """
+        self._name, self._typed_as, self._of_labels, self._option = name, typed_as, of_labels, option
         self._on_note, self._passed, self._first_passed = on_note, 0, ""  # Addresses inside skipped text.
         self._line, self._is_chosen = 0, choice is not None
         text = text if text.isascii() else _INVISIBLE.sub("", text)
@@ -134,11 +138,11 @@ class Table:
                 raise Undecided(f"there is no column {last + 1}", [])
 
     @classmethod
-    def open(cls, name: str, *, of_labels: bool = False) -> "Table":
+    def open(cls, name: str, *, of_labels: bool = False, option: str = "") -> "Table":
         """Read `FILE` or `FILE:CHOICE`."""
         name, choice = split_choice(name)
         path, typed_as = Path(name).expanduser(), name if of_labels else f"@{name}"
-        return cls(read_text(path), str(path), choice, typed_as, of_labels=of_labels)
+        return cls(read_text(path), str(path), choice, typed_as, of_labels=of_labels, option=option)
 
     @classmethod
     def pasted(cls, text: str, on_note: Callable[[str], None] = _warn) -> "Table":
@@ -354,7 +358,7 @@ class Table:
         if not offers:
             return f"P{by_hand}"
         verb = "Write" if self._typed_as else "Start the list with the line"
-        option = "--labels " if self._of_labels else ""
+        option = self._option and f"{self._option} "
         quoted = shlex.quote if self._typed_as else str
         ways = [
             f"{option}{quoted(f'{self._typed_as}:{text}')} for {result}" for text, result in offers.items()

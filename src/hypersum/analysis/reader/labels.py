@@ -42,7 +42,9 @@ class Labels:
 
     def __init__(self, paths: Iterable[Path]) -> None:
         self.paths = list(paths)
-        self._files = [_Database(path) if _is_database(path) else _Prefixes(path) for path in self.paths]
+        self._files = [
+            _Database(path) if _is_database(path) else _Prefixes(path, "--labels") for path in self.paths
+        ]
 
     def __bool__(self) -> bool:
         return bool(self._files)
@@ -101,8 +103,8 @@ def named_prefixes(file: str) -> tuple[list[NamedPrefix], tuple[Embedding, ...]]
 
 
 class _Prefixes:
-    def __init__(self, path: Path) -> None:
-        table = Table.open(str(path), of_labels=True)
+    def __init__(self, path: Path, option: str = "") -> None:
+        table = Table.open(str(path), of_labels=True, option=option)
         headings = [] if table.grid.form == SPACES else table.grid.headings
         named = _name_column(headings, table.choice.places)
         names: _Pieces = {}
