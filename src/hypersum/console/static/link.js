@@ -28,7 +28,7 @@ export const settle = (state) => history.replaceState(null, "", href(state));
 export const filtersOf = (state) => Object.fromEntries(Object.keys(FILTERS).map((name) => [name, state[name]]));
 
 // What a link to another view keeps: the day, its version and the filters.
-export const scope = (state) => ({ day: state.day, version: state.version, made: state.made, ...filtersOf(state) });
+export const scope = (state) => ({ day: state.day, made: state.made, version: state.version, ...filtersOf(state) });
 
 // An address has a page of its own. Beside one service's bytes it becomes the filter for either end,
 // as a prefix always does, unless that filter is in use.

@@ -68,7 +68,7 @@ async function pinned(state, days, signal) {
   const view = Object.hasOwn(VIEWS, state.view) ? VIEWS[state.view] : huntView;
   const pin = await pinDay(state.day, state.version, state, days, signal, {}, { with_baseline: view === huntView, made: state.made });
   // The link names the day and the version, so that whoever gets it sees the same cells.
-  Object.assign(state, { day: pin.day, version: pin.query.version, made: pin.made });
+  Object.assign(state, { day: pin.day, made: pin.made, version: pin.query.version });
   pin.badge.id = "version";
   let other = null;
   if (state.view === "compare") {
