@@ -37,5 +37,6 @@ A ledger is named by its host and a random word in its state folder, since a clo
 
 - A watcher with a read-only mount and a state folder of its own leaves no lasting claim until a writing one has run beside it ([W1112](bugs/W1112.md)).
 - A watcher that has never started claims nothing, and one that has never reached the cluster isn't waited for.
-- A lost state folder takes along the holds that its watcher hadn't reported.
+- A lost state folder takes along the holds that its watcher hadn't reported, if that can't write to its folder ([T1401](bugs/T1401.md)).
+- An open file's growth is stored every three seconds. No interval would close that window, since a file also grows after its watcher's death.
 - The other cluster's proof is its last acknowledgement. It isn't asked again at the removal.

@@ -21,7 +21,7 @@ KEPT_MARKS = 1000  # The latest. A file needs its mark only until it is closed a
 # The book's tables, beside its files.
 FILES, DAYS, LIVES, MARKS, DISKS, NOTES = "files", "days", "lives", "marks", "disks", "notes"
 REOPENED = "reopened"  # The note of the day on which a closed file was last seen to grow.
-IMPORTED = "imported by "  # And a watcher: the note that it has taken the holds of earlier releases' notes.
+IMPORTED = "imported by "  # And a watcher or folder: the note that its old notes or posted holds are taken.
 UNREAD = "unread"  # The note of the last day that records may have held which can't be read any more.
 
 
@@ -258,6 +258,10 @@ class Book:
         for key in list(islice(self._removed, max(0, len(self._removed) - KEPT_REMOVED))):
             self.put(FILES, key, None, is_urgent=False)
         self._may_be_paid = False
+
+    def holds_an_unsigned_day(self, lost: File) -> bool:
+        """Whether the first or last day of a lost file lacks the operator's word."""
+        return any(not self.tables[DAYS].get(day) for day in (lost.first_day, lost.last_day) if day)
 
     def unsent(self) -> list[File]:
         """Return the files here that wait to be sent."""

@@ -94,6 +94,11 @@ def holds_of(book: Book) -> list[Row]:
     return rows + [(NOTES, key, value) for key, value in notes if key == UNREAD or key.startswith(IMPORTED)]
 
 
+def encoded_holds(rows: list[Row]) -> bytes:
+    """Return what `read_holds` reads."""
+    return digest_of(data := _encode(rows)).encode() + b"\n" + data
+
+
 def read_holds(path: Path) -> list[Row]:
     """Return the second copy of a ledger's holds. Raises OSError or ValueError."""
     digest, _, data = path.with_suffix(".holds").read_bytes().partition(b"\n")
@@ -198,10 +203,10 @@ class Ledger:
 
     def _take_missing_holds(self, sound: Container[tuple[str, Any]]) -> None:
         """The copy is written before the file is unlocked. After a crash it may lack only the last change."""
-        known = _gists(holds_of(self.book))
+        known = gists(holds_of(self.book))
         with suppress(OSError, ValueError):
             for row in read_holds(self.path):
-                if row[:2] not in sound and not _gists([row]) <= known:
+                if row[:2] not in sound and not gists([row]) <= known:
                     self.book.put(*row)
 
     def _start_afresh(self, found: int) -> None:
@@ -219,11 +224,11 @@ class Ledger:
     def _copy_holds(self) -> None:
         """One that can't be kept current is removed, since it would be believed."""
         rows, copy = holds_of(self.book), self.path.with_suffix(".holds")
-        gist = _gists(rows)
+        gist = gists(rows)
         try:
             if gist != self._copied:
                 with durable.writing(copy, 0o600) as file:
-                    file.write(digest_of(data := _encode(rows)).encode() + b"\n" + data)
+                    file.write(encoded_holds(rows))
             self._copied = gist
         except OSError:
             self._copied = None
@@ -256,7 +261,8 @@ class Ledger:
         return "files are sent again"
 
 
-def _gists(rows: Iterable[Row]) -> set[object]:
+def gists(rows: Iterable[Row]) -> set[object]:
+    """Return what a copy of these holds must have."""
     return {(key, value) if name != FILES else _gist(value) for name, key, value in rows}
 
 

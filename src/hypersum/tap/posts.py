@@ -6,6 +6,7 @@ C-U.claim          The `Post` of the user U for the cluster C. It claims all bel
 C-U.sent           Which of those files C has. It is filled only once somebody has `asked`
 C-U.claim.ended-V  The time of a claim that the user V has ended, but may not remove. It binds only V
 K-locked.claim     A `Post` that another watcher has made for a cluster whose name begins with K
+A-U-T.holds        What holds the sign-offs of the tap T: see `posted_holds.py`
 asked              Empty
 name               A random name, by which a cluster knows the folder
 

@@ -12,7 +12,6 @@ from hypersum.client.net.threads import meanwhile
 from hypersum.errors import HypersumError, Unavailable
 from hypersum.protocol import api
 from hypersum.tap import state
-from hypersum.tap.book import DAYS
 from hypersum.tap.disk.facts import digest_of
 from hypersum.tap.file import State
 from hypersum.tap.spool import Spool
@@ -76,10 +75,7 @@ class Reports:
 
     def _has_lost(self, tap: str) -> bool:
         book = self._driver.books[tap]
-        lost = [file for file in book.away.values() if file.state is State.LOST]
-        return any(
-            not book.tables[DAYS].get(day) for file in lost for day in (file.first_day, file.last_day) if day
-        )
+        return any(book.holds_an_unsigned_day(one) for one in book.away.values() if one.state is State.LOST)
 
 
 @cache

@@ -25,6 +25,7 @@ from hypersum.tap.disk.unfinished import VANISHED
 from hypersum.tap.disk.writers import Past
 from hypersum.tap.file import NEVER_S, File, Refusal, State
 from hypersum.tap.ledger import Ledger
+from hypersum.tap.posted_holds import PostedHolds
 from hypersum.tap.removal import HOLE_BYTES
 from hypersum.tap.run import Driver, measured
 from hypersum.tap.sender import Sender
@@ -63,6 +64,7 @@ class Spool(Driver):
             sender.cluster.config, sender.tap, self._reals, self.presence.watcher
         )
         self.presence.succeed(self._old_notes.own_names)
+        self._posted_holds = PostedHolds(digests[0], self._reals, self.presence, sender.on_note)
         self._new_taps: set[str] = set()  # Whose books no scan has yet been through.
         self._taps_by_folder: dict[Path, str] = {}  # By real path, of all folders that were reached.
         self._reached: set[Path] = set()
@@ -81,13 +83,17 @@ class Spool(Driver):
             self.books[tap] = self.ledgers[tap].book
             self._new_taps.add(tap)
             self._old_notes.take_own(self.books[tap], self.sender.tap_of)
+            self._posted_holds.take(self.books[tap], day_at(self.clock()))
         return self.books[tap]
 
     def save(self, *, at_once: bool = False) -> None:
         """Store what has changed in the books."""
         for tap, ledger in self.ledgers.items():
             ledger.book.settle()
+            had_changes = bool(ledger.book.changes)
             ledger.save(at_once=at_once)
+            if had_changes and (ledger.book.is_urgent or not ledger.book.changes):
+                self._posted_holds.keep_up(ledger.book)
             self.presence.show_blind(tap, ledger.is_behind or self._is_blind(ledger.book))
         self._post()
 
