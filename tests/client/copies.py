@@ -71,11 +71,13 @@ class Days(World):
             piece = replace(piece, census=replace(piece.census, sample=None))
         return Segment(upload, tap, name or upload, self.received_s, pack([piece]), Stored(()), parent=parent)
 
-    async def send(self, data, parent=None, rule=COUNTING_RULE, tap="a", separate=False, name=""):
+    async def send(
+        self, data, parent=None, rule=COUNTING_RULE, tap="a", separate=False, name="", growing=False
+    ):
         """Under the trusting rule, it is taken as release 0.5.0 took it. Returns the next append's parent."""
         segment, carry = self.segment_of(data, parent, rule, tap, name), first_carry(parent, rule)
         offer = partial(self.index.offer, listed_taps=self.listed_taps, writers=self.writers)
-        self.ack = await admit(segment, Pieces(self), offer, separate=separate)
+        self.ack = await admit(segment, Pieces(self), offer, separate=separate, growing=growing)
         self.total += self.ack.new_packets
         *_, last = read_packets(io.BytesIO(data), carry, last=True, skip=0, end=segment.end)
         days = dict(parent.days if parent else ()) | dict.fromkeys(segment.days, segment.identity)

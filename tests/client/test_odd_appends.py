@@ -5,11 +5,11 @@ from unittest.mock import patch
 
 import pytest
 
-from hypersum.errors import CopiedAppend, Refused
+from hypersum.errors import CopiedAppend, Copy, Refused
 from hypersum.plan.guard import Guard
 from tests.capture import wire
 from tests.client.copies import DAYS, with_days
-from tests.support.client.links import NOON_US, US, follow, link, merged
+from tests.support.client.links import NOON_US, US, follow, link, merged, watch
 
 BEGINNING, LATER = link(200, 5, NOON_US - 60 * US, 20), link(200, 6, NOON_US + 200 * US, 20)
 SOURCE, FRESH = link(1200), link(1200, 1)
@@ -88,11 +88,56 @@ def test_live_taps_appends_are_not_compared_with_one_another():
     with_days(scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N1205: each part is just what an overlap is")
-def test_a_merge_counts_nothing_twice_though_its_appends_each_have_a_part_of_the_counted_file():
+MERGES = {
+    "after other packets": BEGINNING + merged(SOURCE, FRESH),
+    "that begins as its source does": merged(SOURCE, FRESH[600:]),
+    "end to end, the later file first": BEGINNING + LATER + SOURCE,
+    "that parts from its source just before a cut": merged(SOURCE, FRESH[497:]),
+}
+
+
+@pytest.mark.parametrize("size", [1200, 150], ids=["whole", "followed"])
+@pytest.mark.parametrize("tap", ["a", "b"])
+@pytest.mark.parametrize("name", MERGES)
+def test_a_merge_counts_nothing_twice_though_its_appends_each_have_a_part_of_the_counted_file(
+    name, tap, size
+):
+    async def scenario(days):
+        await follow(days, SOURCE, size)
+        with pytest.raises(Refused, match="it has every packet of"):
+            await watch(days, tap, MERGES[name], range(250, len(MERGES[name]), 250))
+        assert await days.packets() <= Counter(one.frame for one in MERGES[name])
+
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("tap", ["a", "b"])
+def test_a_restarts_overlap_waits_only_until_its_file_lacks_a_record_or_is_closed(tap):
     async def scenario(days):
         await days.send(wire.pcap(SOURCE))
-        await follow(days, BEGINNING + merged(SOURCE, FRESH), 500)
-        assert (await days.packets()).total() <= len(BEGINNING + SOURCE + FRESH)
+        parent = await days.send(wire.pcap(BEGINNING), tap=tap)
+        with pytest.raises(CopiedAppend, match="may be a merge"):
+            await append(days, part := merged(SOURCE[:300], FRESH[:300]), parent, tap)
+        await append(days, part + FRESH[300:310], parent, tap)
+        with pytest.raises(CopiedAppend, match="may be a merge"):
+            await days.send(wire.pcap(other), tap=tap, growing=True)
+        await days.send(wire.pcap(other), tap=tap)
+        await require_all(days, SOURCE, BEGINNING, part, FRESH[300:310], other)
+
+    other = link(50, 7, NOON_US - 9 * US, 5) + SOURCE[:50]
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("size", [12_000, 1000], ids=["whole", "uncompacted"])
+@pytest.mark.parametrize("cut", [slice(301, 320, 2), slice(301, 5000, 500)], ids=["brief", "sparse"])
+def test_a_followed_filter_of_another_taps_file_is_a_copy_however_little_it_has(cut, size):
+    async def scenario(days):
+        await follow(days, link(), size)
+        parent = await days.send(wire.pcap(link()[:300]), tap="b", growing=True)
+        with pytest.raises(CopiedAppend):
+            await append(days, link()[cut], parent, "b")
+        with pytest.raises(Copy):
+            await days.send(wire.pcap(link()[cut]), tap="b", growing=True)
+        await require_all(days, link())
 
     with_days(scenario)

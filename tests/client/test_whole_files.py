@@ -6,19 +6,20 @@ import random
 import subprocess
 import sys
 from collections import Counter
+from contextlib import suppress
 from itertools import pairwise
 
 import pytest
 
 from hypersum.build import build
-from hypersum.errors import CopiedAppend, Copy, Refused
+from hypersum.errors import ChainEnded, CopiedAppend, Copy, Refused
 from hypersum.plan import guard, ledger
 from hypersum.work.crew import Crew
 from tests.capture import wire
 from tests.client.commands import cells_of, run, write
 from tests.client.copies import DAYS, with_days
 from tests.support.client.contract import Contract
-from tests.support.client.links import ARP, HOUR_US, NOON_US, US, follow, link, merged
+from tests.support.client.links import ARP, HOUR_US, NOON_US, US, follow, link, merged, watch
 from tests.support.permissions import HEEDING_MODES
 
 SEEDS = range(*map(int, os.environ.get("HYPERSUM_CUTS", "0 60").split()))  # The first, and the end.
@@ -76,7 +77,10 @@ async def deliver(days, rng, tap, packets):
         for end in (*(end for end in ends if 0 < end < len(packets)), len(packets)):
             parent = parent if follows and parent and parent.start else None
             part = packets[parent.packets if parent else 0 : end]
-            parent = await days.send(wire.pcap(part), parent, tap=tap, separate=True)
+            try:
+                parent = await days.send(wire.pcap(part), parent, tap=tap, separate=True)
+            except ChainEnded:  # Its parent was an earlier sending's append, which has been compacted.
+                parent = await days.send(wire.pcap(packets[:end]), tap=tap, separate=True)
             for name in DAYS if rng.random() < 0.3 else ():
                 sent.update({upload: packets for upload in days.files if upload not in sent})
                 await days.compact(name, packets_of)
@@ -107,6 +111,32 @@ def test_a_verdict_is_the_models_however_the_counted_files_came(seed, monkeypatc
     if seed % 2:
         monkeypatch.setattr(guard, "PAGE_LOOKS", rng.choice([1, 20]))
         monkeypatch.setattr(ledger, "MOST_AT_ONCE", rng.choice([0, 2]))
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_followed_file_adds_nothing_if_it_is_turned_away_whole(seed):
+    async def scenario(days):
+        days.listed_taps = model.listed
+        for own in files:
+            await deliver(days, rng, "a", own)
+            model.take("a", records_of(own))
+        verdict, before = model.judge(tap, records_of(packets)), await days.packets()
+        ends = sorted({rng.randrange(1, len(packets)) for _ in range(rng.choice([1, 3, 12]))})
+        with suppress(Refused):
+            await watch(days, tap, packets, ends)
+        added = await days.packets() - before
+        if verdict in ("copy", "merge"):
+            assert not added.keys() & before.keys() - {ARP.frame}
+        else:  # Only an end that has been counted as another file's may be left out.
+            assert added.total() <= verdict and {one.frame for one in packets} <= {*added, *before}
+
+    rng = random.Random(seed)
+    model, (files, fresh) = Contract(rng.choice([(), ("a",), ("a", "b")])), counted_files(rng)
+    tap, packets = rng.choice("ab"), []
+    # One that goes on from a counted file's end is that file, grown, and may repeat its own records.
+    while len(packets) < 2 or any(packets[: len(one)] == one for one in files):
+        packets = made_from(rng, files, fresh)
     with_days(scenario)
 
 
@@ -309,6 +339,40 @@ def test_a_file_is_no_refill_if_a_merge_that_begins_as_it_does_has_filled_its_de
         with pytest.raises(Copy):
             await days.send(wire.pcap(packets))
         await require_all(days, both)
+
+    packets = link(1200, start_us=MIDNIGHT_US - 60 * US)
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("size", [1200, 600, 200, 250])
+@pytest.mark.parametrize("lost", [0, 1])
+def test_a_slice_is_refused_until_the_deleted_day_has_all_of_its_source_again(lost, size):
+    async def scenario(days):
+        await follow(days, packets, size)
+        await days.forget(DAYS[lost])
+        await days.send(wire.pcap(packets[: 300 + 600 * lost]))
+        with pytest.raises(Refused, match=f"is a copy outside {DAYS[lost]}"):
+            await days.send(wire.pcap(packets[400:1000]))
+        await days.send(wire.pcap(packets))
+        await require_all(days, packets)
+
+    packets = link(1200, start_us=MIDNIGHT_US - 60 * US)
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("size", [1200, 600, 250], ids=["whole", "parted at midnight", "followed"])
+@pytest.mark.parametrize("lost", [0, 1])
+@pytest.mark.parametrize("listed", [(), ("a", "b")], ids=["unlisted", "listed"])
+def test_a_slice_is_a_copy_though_another_tap_has_filled_a_day_of_its_source_again(listed, lost, size):
+    async def scenario(days):
+        days.listed_taps = listed
+        await follow(days, packets, size)
+        await days.forget(DAYS[lost])
+        await days.send(wire.pcap(packets), tap="b")
+        for cut in slice(590, 610), slice(300 + 600 * lost, 320 + 600 * lost), slice(400, 800):
+            with pytest.raises(Copy):
+                await days.send(wire.pcap(packets[cut]))
+        await require_all(days, packets)
 
     packets = link(1200, start_us=MIDNIGHT_US - 60 * US)
     with_days(scenario)

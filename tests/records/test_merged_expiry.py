@@ -160,6 +160,7 @@ OTHERS = {
     "withdrawal_ids": (("west", "3-a"),),
     "lost": {"east": (1, 5)},
     "lost_digests": {"east": 7},
+    "lost_ends": {b"start": 5},
     "neighbours": (DAYS[1],),
     "first_close": FirstClose(1, 2, False, (), {}, {}),
 }

@@ -136,16 +136,18 @@ class Cluster(Reader):
         on_retry: Callable[[HypersumError], None] = lambda _: None,
         parent: Parent | None = None,
         separate: bool = False,
+        growing: bool = False,
         before_ending: Callable[[], object] = lambda: None,
     ) -> Ack:
         """Send a capture until it is acknowledged, or has got no further for `timeout_s`.
 
         A copy or a merge of counted files is refused, unless it is said to be a `separate` observation.
+        So is the beginning of a file that is still `growing`, for as long as that may become one.
         """
         from hypersum.client.upload.bodies import Body, FileSource, InMemory
         from hypersum.client.upload.driver import Upload
 
-        options = timeout_s, on_sent, on_retry, separate, before_ending
+        options = timeout_s, on_sent, on_retry, separate, before_ending, growing
         upload = Upload(self._transport, self.call, self._usual, self._patience_s, *options)
         if isinstance(body, Path):
             with body.open("rb") as file:

@@ -141,7 +141,13 @@ class Bundles:
                         Counted(records.digest(file.data), carry, b"", made[upload].piece), upload
                     )
                     ending = EndUpload(
-                        seals.seal(tickets[upload]), file.name, (shards,), (count,), None, call.separate
+                        seals.seal(tickets[upload]),
+                        file.name,
+                        (shards,),
+                        (count,),
+                        None,
+                        call.separate,
+                        file.growing,
                     )
                     return {upload: (await ingest.on_end_upload(ending)).ack}
             return {}

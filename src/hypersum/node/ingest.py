@@ -142,7 +142,7 @@ class Ingest:
             if record:
                 return uploads.Ending(record(segment, holders.boots))
             try:
-                ack = await self.admit(segment, ticket, holders, separate=call.separate)
+                ack = await self.admit(segment, ticket, holders, separate=call.separate, growing=call.growing)
             except ShardsLost as error:
                 return uploads.Ending(None, error.nodes)
         fields = {"tap": ticket.tap, "file": call.name, "receipt": ack.receipt, "upload": upload}
@@ -151,9 +151,11 @@ class Ingest:
         log.info("acknowledged", extra={"fields": fields | {k: round(v, 3) for k, v in seconds.items()}})
         return uploads.Ending(ack)
 
-    async def admit(self, segment: Segment, ticket: Ticket, holders: Holders, *, separate: bool) -> Ack:
+    async def admit(
+        self, segment: Segment, ticket: Ticket, holders: Holders, *, separate: bool, growing: bool = False
+    ) -> Ack:
         offer = partial(require_all_days, lambda one: self._offer(one, ticket, holders))
-        ack = await admit(segment, self._pieces, offer, holders.have_all, separate=separate)
+        ack = await admit(segment, self._pieces, offer, holders.have_all, separate=separate, growing=growing)
         self.acknowledged_packets += ack.new_packets
         return ack
 
@@ -255,7 +257,13 @@ class Ingest:
             if await spool.fill(read, head.size + 1) != head.size:
                 raise HypersumError(f"it doesn't have the {head.size:,} bytes that were announced")
             spreading = Spreading(
-                head.tap, head.name, head.size, arrived=head.size, parent=head.parent, separate=head.separate
+                head.tap,
+                head.name,
+                head.size,
+                arrived=head.size,
+                parent=head.parent,
+                separate=head.separate,
+                growing=head.growing,
             )
             spreading.mark = head.sender
             return await _Relay(self, spreading, spool, read, grant=grant).run()

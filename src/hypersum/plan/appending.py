@@ -13,7 +13,7 @@ from hypersum.errors import ChainEnded
 from hypersum.plan.admission import Offer, require_parent
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
-from hypersum.plan.odd_appends import is_odd
+from hypersum.plan.odd_appends import has_only_repeated, is_odd
 from hypersum.plan.receipt import Receipt, Segment
 from hypersum.plan.retracted import Retracted
 from hypersum.plan.strays import stray_hours
@@ -47,7 +47,8 @@ def plain_receipts(
         )
         if is_known or any(notices(segment, ledgers)) or any(one.packets for one in segment.census.stated):
             continue
-        if is_odd(segment, (census := segment.packed.census).hours, ledger, listed_taps):
+        census = segment.packed.census
+        if has_only_repeated(segment, ledgers) or is_odd(segment, census.hours, ledger, listed_taps):
             continue
         found[at] = Receipt(
             segment, max(epoch, day.deleted), census.first, census.hours, segment.packed.rules

@@ -123,6 +123,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
         str, int
     ] = {}  # Of the files of `lost`. A restore or an earlier release may omit some.
     off_site_files: bytes = b""  # A digest of the files of `off_site`, unless an earlier release let it go.
+    lost_ends: dict[bytes, int] = {}  # By `start`, the lengths of the followed files of `neighbours`.
     writers: dict[str, int] = {}  # From its archive: those of the taps that have several.
     unlisted_senders: tuple[str, ...] = ()  # The taps in its last publication that were not listed.
     retracting: bool = False  # Its next round starts from nothing, without the files that are retracted.

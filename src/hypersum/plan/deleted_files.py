@@ -4,7 +4,9 @@ from collections.abc import Iterable, Sequence
 
 from xxhash import xxh3_64_intdigest
 
+from hypersum.periods import day_of
 from hypersum.plan.receipt import Receipt, Segment
+from hypersum.plan.strays import number_of
 
 DIGESTS = 2**63
 
@@ -33,6 +35,15 @@ def lost_with(before: dict[str, tuple[int, int]], receipts: Sequence[Receipt]) -
         files, packets = lost.get(one.tap, (0, 0))
         lost[one.tap] = files + 1, packets + one.end
     return dict(sorted(lost.items()))
+
+
+def ends_with(before: dict[bytes, int], name: str, receipts: Iterable[Receipt]) -> dict[bytes, int]:
+    """Add the length of each file that was followed into a day. The day before knows only how far it got."""
+    ends, eve = dict(before), day_of(24 * (number_of(name) - 1)) if number_of(name) else ""
+    for segment in (one.segment for one in receipts):
+        if segment.parent and any(day == eve for day, _ in segment.parent.days):
+            ends[segment.start] = max(segment.end, ends.get(segment.start, 0))
+    return ends
 
 
 def digest_with(before: int, beginning: str, length: int, times: int = 1) -> int:

@@ -143,20 +143,29 @@ class File:
         A deleted day has them again only when the parts that it has taken since reach as far as the lost.
         """
         days, owed_by = set[str](), dict[tuple[int, int], set[str]]()
-        for receipt in (one.receipt for one in self.counted):
-            segment, others = receipt.segment, receipt.other_days
-            days.update(others, dict(segment.parent.days if segment.parent else ()))
+        before = defaultdict[str, list[tuple[int, int]]](list)  # By day, records that later days go on from.
+        for one in self.counted:
+            segment, others = one.receipt.segment, one.receipt.other_days
+            for day, end in parent.days if (parent := segment.parent) else ():
+                if parent and end == parent.identity and day != one.day.day:
+                    before[day].append((segment.first - 1, segment.first))
+            days.update(one.receipt.file_days)
             # A range of records is owed to the days that every one of its receipts names as another.
             records = segment.first, segment.end
             owed_by[records] = owed_by[records].intersection(others) if records in owed_by else set(others)
-        lost = days - {one.day.day for one in self.counted}
-        for day in set[str]().union(*owed_by.values()) - lost:
-            owed = holes.joined(records for records, its in owed_by.items() if day in its)
+        lost = days - {name for name, (longest, *_) in self._by_day() if not _has_lost_end(longest)}
+        for day in set[str]().union(*owed_by.values(), before) - lost:
+            owed = holes.joined((*before[day], *(records for records, its in owed_by.items() if day in its)))
             if holes.without(
                 owed, holes.joined(records for records, its in owed_by.items() if day not in its)
             ):
                 lost.add(day)
         return lost
+
+
+def _has_lost_end(one: Counted) -> bool:
+    """Whether a receipt's file went further in its day before that was deleted."""
+    return (segment := one.receipt.segment).end < one.day.lost_ends.get(segment.start, 0)
 
 
 def _stretches(longest_first: Sequence[Counted]) -> list[Stretch]:
@@ -192,9 +201,40 @@ def grown_from(one: Counted, around: Around) -> list[Counted]:
     return [Counted(day, ledger, at) for day, ledger in days for at in ledger.longer_copies(segment)]
 
 
+def was_sent_by(tap: str, one: Counted, around: Around) -> bool:
+    """Whether a tap has a part of the file with which another has filled a deleted day again."""
+    segment = one.receipt.segment
+    for ledger in (around[name][1] for name in one.day.neighbours if name in around):
+        places = ledger.with_start(segment) if segment.start else [ledger.index_of(segment.key)]
+        if any(at is not None and ledger.receipts[at].tap == tap for at in places):
+            return True
+    return False
+
+
 def beginning_of(append: Segment, one: Counted, around: Around) -> set[bytes]:
     """Return the identities of the captures that an append goes on from, among one that has its `start`."""
     return _beginnings(_parents(append), _earlier(_kin(one, around)))
+
+
+def shared_before(append: Segment, file: File, around: Around) -> int:
+    """Return how many records begin both a file and the captures that an append goes on from."""
+    if not (append.parent and append.begins_like(file.longest)):
+        return 0
+    ours = beginning_of(append, file.counted[0], around)
+    facts = (
+        (one.ledger, *fact)
+        for one in file.counted
+        for fact in one.ledger.shared_with(one.receipt.segment.key)
+    )
+    found = ((ledger, ledger.index_of(key), shared) for ledger, key, shared in facts)
+    return max(
+        (
+            shared
+            for ledger, at, shared in found
+            if at is not None and ledger.receipts[at].segment.identity in ours
+        ),
+        default=0,
+    )
 
 
 def _kin(one: Counted, around: Around) -> list[Counted]:
@@ -206,9 +246,7 @@ def _kin(one: Counted, around: Around) -> list[Counted]:
         places = ledger.with_start(segment) if segment.start else [ledger.index_of(segment.key)]
         own = [Counted(day, ledger, at) for at in places if at is not None]
         named = set(_days_beside(number_of(name)) if own else ())
-        for receipt in (each.receipt for each in own):
-            parent = receipt.segment.parent
-            named.update(receipt.other_days, dict(parent.days) if parent else ())
+        named.update(*(each.receipt.file_days for each in own))
         waiting += sorted(other for other in named - seen if other in around)
         seen |= named
         found += own

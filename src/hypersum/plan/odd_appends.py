@@ -1,33 +1,49 @@
-"""Which appends are judged as a file is: as a merge, and against other taps' files. No I/O.
+"""Which appends are judged as a file is, and how far a growing file has got past a counted one. No I/O.
 
-Live taps' appends all meet one another, and to compare those would cost the square of the taps. But a copy or
-a merge is made from a file that was there before, which has come whole or has been compacted since.
-See journal/bugs/N1205.md.
+Live taps' appends all meet one another, and to compare those would cost the square of the taps. But a file
+that has added records of its own is no copy, and one that lacks a counted file's first records is no merge
+of that. So only an append that may still decide either is *odd*. See journal/bugs/N1205.md.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 
-from hypersum.capture.census import HourCount
-from hypersum.capture.sample import MARK, Mark
+from hypersum.capture.census import HourCount, Span
+from hypersum.capture.sample import HOUR_US, read_marks
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Segment
+from hypersum.plan.strays import time_of
 
 RECORD_BYTES = 8  # Those of a mark that are the same in every capture which has its record.
 
 
-def _may_have_all(append: Segment, other: Segment) -> bool:
-    ours, theirs = append.packed.census.sample, other.packed.census.sample
-    if not (ours and theirs and theirs.marks):
+def passed_us(ours: Span, theirs: Span) -> int:
+    """Return the time before which a merge that has got so far has all of a file's records."""
+    return ours.last_us - max(ours.disorder_us, theirs.disorder_us)
+
+
+def _may_have_beginning(append: Segment, other: Segment) -> bool:
+    ours, theirs = time_of(append.census.hours), time_of(other.census.hours)
+    if not (ours and theirs and (sample := append.census.sample)):
         return True
-    lowest = MARK.unpack_from(theirs.marks)
-    return ours.first_us <= theirs.first_us and ours.has(Mark._make(lowest)) is not False
+    if not ours.first_us <= theirs.first_us <= ours.last_us:
+        return False
+    first_us, until_us = theirs.first_us // HOUR_US * HOUR_US, passed_us(ours, theirs)
+    lowest = next((mark for mark in read_marks(other.marks) if first_us <= mark.time_us < until_us), None)
+    return not lowest or sample.has(lowest) is not False
+
+
+def has_only_repeated(append: Segment, ledgers: Mapping[str, Ledger]) -> bool:
+    """Whether its file may so far be just the beginning of another, or has parted from one."""
+    assert append.parent
+    ends = [(ledgers[name], end) for name, end in append.parent.days if name in ledgers]
+    if append.comparisons or any(ledger.has_forked(append) for ledger, _ in ends):
+        return True
+    parents = [ledger.ending_with(append.head, end) for ledger, end in ends if end == append.parent.identity]
+    return bool(parents) and not any(one and one.hours and one.tap == append.tap for one in parents)
 
 
 def is_odd(append: Segment, hours: Iterable[HourCount], ledger: Ledger, listed_taps: Collection[str]) -> bool:
-    """Whether it may have all of such a file, or another tap's shows its lowest mark.
-
-    To read each file whose sample can't tell would cost every append that meets a long one.
-    """
+    """Whether it may have the beginning of a counted file, or another tap's shows its lowest mark."""
     tap, lowest = append.tap, append.marks[:RECORD_BYTES]
     is_listed = tap in listed_taps
     for hour in hours:
@@ -36,6 +52,6 @@ def is_odd(append: Segment, hours: Iterable[HourCount], ledger: Ledger, listed_t
                 continue
             if other.tap != tap and lowest and lowest in other.marks:
                 return True
-            if first_s >= hour.first_s and not other.parent and _may_have_all(append, other):
+            if first_s >= hour.first_s and not other.parent and _may_have_beginning(append, other):
                 return True
     return False

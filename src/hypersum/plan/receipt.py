@@ -347,6 +347,11 @@ class Receipt(Struct, frozen=True, gc=False):
         return sum(hour.packets for hour in self.hours)
 
     @property
+    def file_days(self) -> tuple[str, ...]:
+        """Its other days, and those of the packets before an append."""
+        return (*self.other_days, *dict(parent.days)) if (parent := self.segment.parent) else self.other_days
+
+    @property
     def strays(self) -> frozenset[int]:
         """The epoch hours in which its file has only stray times, and `ELSEWHERE` if its other days have.
 

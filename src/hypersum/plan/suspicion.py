@@ -54,13 +54,15 @@ class Suspect(Struct, frozen=True, array_like=True, gc=False):
 
 
 class MergeTest(Struct, frozen=True):
-    """Asks whether the upload has all the records of one counted file."""
+    """Asks whether the upload has all the records of one counted file, or if it grows, all so far."""
 
     name: str  # The key of the file's longest capture.
     source: str  # For the refusal.
     suspect: Suspect
     portions: tuple[Portion, ...]  # A followed file has several. With none, its marks stand for it.
     hours: tuple[HourCount, ...]
+    # The times that a growing upload has reached but not passed. It need only have the records before them.
+    reached_us: tuple[int, int] | None = None
 
 
 class Progress(Struct, frozen=True):

@@ -132,6 +132,7 @@ class PutFile(PathHead, frozen=True):
     parent: Parent | None
     separate: bool = False
     sender: Mark = ""
+    growing: bool = False
 
 
 class PutTrial(PathHead, frozen=True):
@@ -242,6 +243,7 @@ class EndUpload(Call[Ending], frozen=True):
     counts: tuple[bytes, ...]
     parent: Parent | None = None
     separate: bool = False  # Take it even if it is a copy or a merge of counted captures.
+    growing: bool = False  # More of its file may follow, as after any append.
 
 
 class Bundled(Struct, frozen=True, array_like=True):
@@ -250,6 +252,7 @@ class Bundled(Struct, frozen=True, array_like=True):
     name: Name
     data: Annotated[bytes, Meta(max_length=BUNDLED_APPEND_BYTES)]
     parent: Parent | None = None
+    growing: bool = False
 
 
 class SendBundle(Call[list[Ack | None]], frozen=True):

@@ -22,7 +22,7 @@ from hypersum.plan.admission import Offer, Verdict, judge_by_day, require_parent
 from hypersum.plan.appending import plain_receipts, recorded_before
 from hypersum.plan.compaction import Compaction, renewed
 from hypersum.plan.day import Day, Share, Snapshot
-from hypersum.plan.deleted_files import digests_with, lost_with
+from hypersum.plan.deleted_files import digests_with, ends_with, lost_with
 from hypersum.plan.files import days_in_doubt
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.manifest import Part, ReceiptList
@@ -464,7 +464,7 @@ class DayIndex:
         if self.loaded(name) and (before.lost is not None or not before.last_deletion):
             lost = lost_with(before.lost or {}, receipts := self._loaded_receipts(name))
             day = replace(day, lost=lost, lost_digests=digests_with(before.lost_digests, receipts))
-        self._empty(day)
+        self._empty(replace(day, lost_ends=ends_with(before.lost_ends, name, self._loaded_receipts(name))))
 
     def expire(self, name: str, entry: str, files: bytes = b"") -> None:
         """Let go of a day that an archive has as this entry."""
@@ -482,7 +482,7 @@ class DayIndex:
         """Replace a day's record by one that has no receipts."""
         name = day.day
         unread = self.day(name).undecodable
-        others = (other for receipt in self._loaded_receipts(name) for other in receipt.other_days)
+        others = {other for receipt in self._loaded_receipts(name) for other in receipt.file_days} - {name}
         self.remember(day := replace(day, neighbours=tuple(sorted({*day.neighbours, *others}))))
         self.edits[name] += 1
         self.evict(name)

@@ -51,6 +51,7 @@ class Append:
     records: WholeRecords
     digest: xxh3_128
     edges: tuple[bytes, bytes]
+    growing: bool  # More of the file may follow.
 
     def may_have_strays(self) -> bool:
         """Whether a short file has too few packets to show which of its times are wrong."""
@@ -226,13 +227,14 @@ class Chain:
             left_over=records.left_over,
             content=cut.fed_digest.digest() if closed and not is_behind else b"",
         )
+        append = Append(body, parent, records, cut.digest, edges, growing=is_behind or not closed)
         if closed and records.states_drops and records.position.packets:  # Even with no new packet.
-            return Append(body, parent, records, cut.digest, edges)
+            return append
         if records.position.packets == (parent.packets if parent else 0):
             return None
         if self.ack and self.ack.receipt == records.position.identity.hex():
             return None
-        return Append(body, parent, records, cut.digest, edges)
+        return append
 
     def cut_ahead(self, append: Append, *, cores: float) -> None:
         """While an append is sent, begin the next on another thread, from the bytes that its `cut` left."""

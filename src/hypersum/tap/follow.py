@@ -298,12 +298,16 @@ class Following:
     def _send_alone(self, track: _Track) -> None:
         if append := track.unanswered:
             version = append.records.position.identity
-            ack = self._sender.upload_body(track.path, track.tap, append.body, version, parent=append.parent)
+            ack = self._sender.upload_body(
+                track.path, track.tap, append.body, version, parent=append.parent, growing=append.growing
+            )
             track.on_ack(append, ack)
 
     def _send_together(self, tracks: Sequence[_Track]) -> None:
         sender, sent = self._sender, [(track, track.unanswered) for track in tracks if track.unanswered]
-        appends = [Bundled(names.name_of(track.path), one.body, one.parent) for track, one in sent]
+        appends = [
+            Bundled(names.name_of(track.path), one.body, one.parent, one.growing) for track, one in sent
+        ]
         sender.before_ending()
         with sender.as_tap(tap := tracks[0].tap) as cluster, suppress(DiskFull):  # Alone, each asks for room.
             acks = cluster.upload_appends(tap, appends, sender.timeout_s, separate=sender.separate)

@@ -207,6 +207,7 @@ class Sender:
         version: object,
         *,
         parent: Parent | None = None,
+        growing: bool = False,
         on_sent: Callable[[int], None] = lambda _: None,
     ) -> Ack:
         """Send a file or an append to it. With `skips_unfit`, it raises Unfit at once."""
@@ -234,6 +235,7 @@ class Sender:
                     on_retry=on_retry,
                     parent=parent,
                     separate=self.separate,
+                    growing=growing,
                     before_ending=self.before_ending,
                 )
         except Unfit as error:

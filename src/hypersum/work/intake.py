@@ -25,6 +25,7 @@ async def admit(
     *,
     restored: bool = False,
     separate: bool = False,
+    growing: bool = False,
     insists: bool = False,
     kinds: tuple[Kind, ...] = WITH_TABLE,
 ) -> Ack:
@@ -33,6 +34,7 @@ async def admit(
     `is_kept` asks the nodes that took a new upload. With a zone away, those aren't its shards' homes.
     One that is `restored` has been acknowledged already, in a history that a restore joins with this one.
     One whose sender says that it is a `separate` observation isn't taken for a copy or a merge.
+    One that is still `growing` is turned away for as long as it may yet prove to be either.
     A caller that can try again later `insists` on reading each file that it may be a copy of.
     A piece that is counted again with a skip gets leaves of these `kinds`.
     """
@@ -44,7 +46,8 @@ async def admit(
     lost = Unavailable("the upload has lost some of its pieces: send it again")
     identities, inquiry = dict[int, bytes](), Inquiry(pieces, insists=insists)
     while True:
-        verdict = await offer(Offer(segment, whole, old_head, restored, separate, findings, (), identities))
+        known = whole, old_head, restored, separate, findings, (), identities
+        verdict = await offer(Offer(segment, *known, growing=growing))
         if verdict.ack:
             return verdict.ack
         if count := verdict.wants_identity:

@@ -58,7 +58,7 @@ class Inquiry:
         self._copy: CopyTest | None = None  # It has yet to be answered.
         self._holders, self._suspects = list[Holder](), list[Suspect]()
         self._marked = set[Suspect]()  # The upload has their marks.
-        self._wanted, self._unmerged = deque[Place](), set[str]()
+        self._wanted, self._unmerged = deque[Place](), set[object]()
 
     async def answer(self, segment: Segment, page: Suspicion) -> Findings:
         """Return what is to be offered with it next. Raises Refused if the upload is a copy or a merge."""
@@ -118,7 +118,7 @@ class Inquiry:
             portions.setdefault(segment.upload, Portion(segment, {})).ranges.update(ranges)
         if crossing and all(hour.packets <= held[hour.epoch_hour] for hour in test.hours):
             own = Portion(reader.own, test.ranges)
-            sharing = await reader.holders_of_all([own], test.hours, [*reversed(portions.values())])
+            sharing = await reader.holders_of_all([own], test.hours, [*reversed(portions.values())]) or []
             if source := next((one for one in sharing if one.upload in crossing), None):
                 self.source_taps = tuple(sorted({one.tap for one in sharing}))
                 raise _copy_refusal(reader.own, source, page.progress.lost_days, is_excused=page.is_excused)
@@ -132,17 +132,21 @@ class Inquiry:
 
     async def _require_no_merge(self, reader: "_Reader", tests: Iterable[MergeTest]) -> None:
         """One merge is proof enough, so the files are sent for one at a time."""
-        for test in (one for one in tests if one.name not in self._unmerged):
+        for test in (one for one in tests if (one.name, one.reached_us) not in self._unmerged):
             if test.suspect in self._marked or await reader.with_marks_in_upload([test.suspect]):
-                searched = [reader.own_from(test.suspect.first)]
-                if not test.portions or await reader.holders_of_all(test.portions, test.hours, searched):
-                    raise _merge_refusal(test.source)
-                self._unmerged.add(test.name)
+                if not test.portions or await reader.is_merge(test):
+                    raise _merge_refusal(test)
+                self._unmerged.add((test.name, test.reached_us))
 
 
-def _merge_refusal(source: str) -> Refused:
+def _merge_refusal(test: MergeTest) -> Refused:
+    if test.reached_us:
+        return CopiedAppend(
+            f"so far it has every packet of {test.source}, so it may be a merge. "
+            "Send it again with what follows it, or whole once it has ended"
+        )
     return Refused(
-        f"it has every packet of {source}, which has been counted: leave it out if "
+        f"it has every packet of {test.source}, which has been counted: leave it out if "
         "it was merged from counted files, or cut that file's time out of it with `editcap -A` and `-B`. "
         f"{REPLACE}. {SEPARATE}"
     )
@@ -236,17 +240,32 @@ class _Reader:
                 marked += [one] * all(found[record] >= count for record, count in sought.items())
         return marked
 
+    async def is_merge(self, test: MergeTest) -> bool:
+        """Whether the upload has some of the file's records, and lacks none that it must have."""
+        searched, reached = self.own_from(test.suspect.first), test.reached_us
+        until_us = reached[0] if reached else None
+        sharing = await self.holders_of_all(test.portions, test.hours, [searched], until_us)
+        if sharing or sharing is None or not reached:
+            return bool(sharing)
+        found = await self._prints([searched, *test.portions], (reached,))
+        return found is None or await asyncio.to_thread(_have_any, found[0], found[1:])
+
     async def holders_of_all(
-        self, inner: Sequence[Portion], hours: Sequence[HourCount], outer: Sequence[Portion]
-    ) -> list[Segment]:
-        """Return those of the `outer` that have records of the `inner`, if together they have them all.
+        self,
+        inner: Sequence[Portion],
+        hours: Sequence[HourCount],
+        outer: Sequence[Portion],
+        until_us: int | None = None,
+    ) -> list[Segment] | None:
+        """Return those of the `outer` that have records of the `inner`, or None unless they have them all.
 
         A proof needs as many pairs as its `hours` have packets. So a record that a reading misses, for
-        whatever reason, can only let the upload count.
+        whatever reason, can only let the upload count. With `until_us`, the later ones are left out.
         """
         unpaired, sharing = sum(hour.packets for hour in hours), set[int]()
         every = holes.joined((h.first_s * US, (h.last_s + 1) * US) for h in hours)
-        waiting = [(every, unpaired, inner, outer)]
+        every = holes.within(every, 0, holes.NO_END if until_us is None else until_us)
+        waiting = [(every, unpaired, inner, outer)] if every else []
         while waiting:
             times, likely, *both = waiting.pop()
             ours, theirs = [[one async for one in paced(some) if _is_timely(one, times)] for some in both]
@@ -259,10 +278,10 @@ class _Reader:
                 if not (
                     holders := await asyncio.to_thread(_holders, np.concatenate(own), found[len(ours) :])
                 ):
-                    return []
+                    return None
                 unpaired -= count
                 sharing.update(id(theirs[at]) for at in holders)
-        return [] if unpaired else [one.segment for one in outer if id(one) in sharing]
+        return None if unpaired and until_us is None else [one.segment for one in outer if id(one) in sharing]
 
     async def _prints(self, portions: Sequence[Portion], times: Holes) -> list[Prints] | None:
         """Return those that each has in some times, or None if they are too many to hold."""
@@ -318,6 +337,10 @@ def _holders(ours: Prints, theirs: Sequence[Prints]) -> set[int]:
     return {
         at for at, its in enumerate(theirs) if (own.take(np.searchsorted(own, its), mode="clip") == its).any()
     }
+
+
+def _have_any(ours: Prints, theirs: Sequence[Prints]) -> bool:
+    return bool(np.isin(np.concatenate(theirs), ours).any())
 
 
 def _halves(times: Holes) -> list[Holes]:

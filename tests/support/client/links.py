@@ -2,6 +2,7 @@
 
 from functools import cache
 
+from hypersum.errors import Refused
 from tests.capture import forms, wire
 
 US, HOUR_US, NOON_US = 10**6, 3600 * 10**6, forms.NOON * 10**6
@@ -33,3 +34,20 @@ async def follow(days, packets, size):
     parent = None
     for first in range(0, len(packets), size):
         parent = await days.send(wire.pcap(packets[first : first + size]), parent)
+
+
+async def watch(days, tap, packets, ends):
+    """Send a file as a watcher does that finds it at these lengths, and then closed."""
+    parent = None
+    for end in (*ends, len(packets)):
+        parent = parent if parent and parent.start else None
+        segment = days.segment_of(
+            data := wire.pcap(packets[parent.packets if parent else 0 : end]), parent, tap=tap
+        )
+        try:
+            if parent and await days.index.take_appends([segment], lambda: None, 1, days.listed_taps):
+                days.total += end - parent.packets
+            parent = await days.send(data, parent, tap=tap, growing=end < len(packets))
+        except Refused:
+            if end == len(packets):
+                await days.send(wire.pcap(packets), tap=tap)

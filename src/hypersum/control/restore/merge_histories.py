@@ -416,6 +416,7 @@ def _merge_day(base: _Version, versions: Sequence[_Version], commit: int) -> dic
         silences={tap: s for version in (*alive, base) for tap, s in version.day.silences.items()},
         writers={tap: n for version in (*alive, base) for tap, n in version.day.writers.items()},
         neighbours=tuple(sorted({other for version in versions for other in version.day.neighbours})),
+        lost_ends=dict(sorted(pair for version in versions for pair in version.day.lost_ends.items())),
         signed_s=tuple(dict(pair for version in (*versions, base) for pair in version.day.signed_s).items()),
         first_close=next((v.day.first_close for v in (base, *alive, *anew) if v.day.first_close), None),
     )
