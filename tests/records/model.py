@@ -98,6 +98,10 @@ class MemoryPieces:
             upload, tap, upload, float(len(self.contents)), pack(pieces), Stored(()), parent=parent
         )
 
+    async def search(self, segment, index, query):
+        """No record has a time of its own."""
+        return b""
+
     def _piece(self, upload, offset, first, end, skip):
         packets, hours, leaves = self.contents[upload], [], []
         for day in sorted({packet[0] for packet in packets[max(first, skip) : end]}):

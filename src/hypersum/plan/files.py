@@ -216,6 +216,14 @@ def beginning_of(append: Segment, one: Counted, around: Around) -> set[bytes]:
     return _beginnings(_parents(append), _earlier(_kin(one, around)))
 
 
+def first_times_us(append: Segment, around: Around) -> Iterator[int]:
+    """Yield the time at which an append's file begins in each of its days."""
+    for name, _ in append.parent.days if append.parent else ():
+        for at in (ledger := around[name][1]).with_start(append)[:1] if name in around else ():
+            if span := time_of(ledger.receipts[at].segment.census.hours):
+                yield span.first_us
+
+
 def shared_before(append: Segment, file: File, around: Around) -> int:
     """Return how many records begin both a file and the captures that an append goes on from."""
     if not (append.parent and append.begins_like(file.longest)):
