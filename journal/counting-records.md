@@ -143,4 +143,4 @@ The tests of the matching went with it, as did the scripts of P624, P731, P732, 
 
 Whether a file has the 100 packets that make it meet other taps' files went by what it adds. So a source with 50 packets in a deleted day met only its own tap's, and 40 packets of another tap's slice counted twice there (`sets` 93059). What its other days count of it now goes into that size too.
 
-The guard took a deleted day to have a file again once it had any part of it, such as the first 15 records that a follower sends afresh. So a sound file was refused as a merge for having the 15 that were left of 200 (`bundles` 10 at b686d64c), and a slice over midnight counted twice in the other day. Now a day lacks a file until its receipts reach as far as each upload that had packets there. Appends that lay wholly in the deleted day leave no such trace, so if a followed file's appends part exactly at midnight, any part of it still stands for all.
+The guard took a deleted day to have a file again once it had any part of it, such as the first 15 records that a follower sends afresh. So a sound file was refused as a merge for having the 15 that were left of 200 (`bundles` 10 at b686d64c), and a slice over midnight counted twice in the other day. Now a day lacks a file until its receipts reach as far as each upload that had packets there. Appends that lay wholly in the deleted day leave no such trace, which [N1205](bugs/N1205.md#after-a-deletion) mends.

@@ -47,7 +47,6 @@ Two shortcuts around deleted days each let a copy count ([Z1101](bugs/Z1101.md),
 
 ## What is left
 
-- An upload's own cuts still matter, since what has been acknowledged stays: see [N1205](bugs/N1205.md).
 - Two files that overlap by less than one of them is out of order look like one writer's, so no note is given. That is seed 1258755 of the fuzzer in [counting-records](counting-records.md): a file of 8 ms is joined to one that it overlaps. The fuzzer's model judged the added part alone, which is in order.
 - A large upload waits for as long as small files of its time keep coming, from taps that it is compared with. Each may lie wholly in it, and more arrive during each reading. To hold those back would hold up other taps. Listing the taps avoids it.
 - One file's receipts are put together in one step, and sent in one answer. Compaction keeps them few, but not those of appends that each have a stray.

@@ -9,6 +9,7 @@ from hypersum.errors import CopiedAppend, Refused
 from tests.capture import wire
 from tests.client.copies import with_days
 from tests.support.client.links import follow, link
+from tests.support.client.live import Capture, tap  # noqa: F401
 
 
 async def require_each_once(days, earlier, appends):
@@ -53,3 +54,24 @@ def test_a_followed_file_that_goes_back_to_repeat_another_is_a_copy_once_it_cros
         assert await days.packets() == Counter(packet.frame for packet in other + packets[:first])
 
     with_days(scenario)
+
+
+@pytest.mark.parametrize("files", [1, 2], ids=["alone", "bundled"])
+@pytest.mark.parametrize("counts", [[400, 800], [150, 400, 800]], ids=["at once", "in an append"])
+def test_a_watcher_counts_nothing_twice_of_a_merge_that_is_being_written(tap, counts, files):  # noqa: F811
+    source, other = Capture(tap.noon_s + 20, 400), Capture(tap.noon_s, 700, seed=1)
+    beside = Capture(tap.noon_s + 600, 800, seed=2)
+    tap.link.upload("east", "source.pcap", source.data())
+    merge = sorted(other.packets + source.packets, key=lambda packet: packet[0])
+    tap.open("merge.pcap")
+    with (tap.folder / "beside.pcap").open("wb", buffering=0) as file:
+        for count in counts:
+            tap.grow(other.form(merge[:count]))
+            file.write(beside.data(count)[file.tell() :] * (files - 1))
+            tap.wait()
+    tap.grow(other.form(merge))
+    tap.close()
+    tap.wait(60)
+    assert "merge.pcap" in tap.names() and any("it has every packet of" in str(one) for one in tap.lines)
+    beginning = other.cells(150 * (150 in counts))
+    assert tap.cells() == source.cells() + beginning + beside.cells(800 * (files - 1))

@@ -19,7 +19,7 @@ async def append(days, packets, parent, tap, listed=()):
     """Send it as a bundle's is: the short way, and if that leaves it, the long one."""
     days.listed_taps, segment = listed, days.segment_of(data := wire.pcap(packets), parent, tap=tap)
     if not await days.index.take_appends([segment], lambda: None, 1, listed):
-        await days.send(data, parent, tap=tap)
+        await days.send(data, parent, tap=tap, growing=True)
 
 
 async def require_all(days, *files):

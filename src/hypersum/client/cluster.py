@@ -142,7 +142,7 @@ class Cluster(Reader):
         """Send a capture until it is acknowledged, or has got no further for `timeout_s`.
 
         A copy or a merge of counted files is refused, unless it is said to be a `separate` observation.
-        So is the beginning of a file that is still `growing`, for as long as that may become one.
+        So is a part of a file that is still `growing`, for as long as that may become one.
         """
         from hypersum.client.upload.bodies import Body, FileSource, InMemory
         from hypersum.client.upload.driver import Upload

@@ -7,7 +7,7 @@ with a file of its own. See `plan/batches.py` and `plan/appending.py` for the co
 import asyncio
 import logging
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -80,13 +80,21 @@ def assembled(
 
 
 async def offer_all(
-    ingest: Ingest, appends: Sequence[Segment], ticket: Ticket, holders: Holders, *, separate: bool
+    ingest: Ingest,
+    appends: Sequence[Segment],
+    ticket: Ticket,
+    holders: Holders,
+    *,
+    separate: bool,
+    growing: Container[str] = (),
 ) -> dict[str, Ack | None]:
     """Offer them together, and then one by one those that weren't plain. Return the answers by upload."""
 
     async def offer_alone(segment: Segment) -> None:
         with suppress(HypersumError, ShardsLost):
-            acks[segment.upload] = await ingest.admit(segment, ticket, holders, separate=separate)
+            acks[segment.upload] = await ingest.admit(
+                segment, ticket, holders, separate=separate, growing=segment.upload in growing
+            )
 
     appends, acks = [replace(one, separate=separate) for one in appends], dict[str, Ack | None]()
     if adding := tuple(one for one in appends if one.census.hours):  # Others only ask about their parents.

@@ -134,7 +134,10 @@ class Bundles:
             with suppress(HypersumError):
                 if upload == owner:
                     segments, holders = assembled(ingest, tickets[owner], shards, appends, made)
-                    return await offer_all(ingest, segments, tickets[owner], holders, separate=call.separate)
+                    growing = {one for one, append in appends.items() if append.growing}
+                    return await offer_all(
+                        ingest, segments, tickets[owner], holders, separate=call.separate, growing=growing
+                    )
                 if upload in made:
                     carry = carry_digest(first_carry(None, mirror=tickets[upload].mirror))
                     count = seals.seal(

@@ -152,7 +152,7 @@ class Ingest:
         return uploads.Ending(ack)
 
     async def admit(
-        self, segment: Segment, ticket: Ticket, holders: Holders, *, separate: bool, growing: bool = False
+        self, segment: Segment, ticket: Ticket, holders: Holders, *, separate: bool, growing: bool
     ) -> Ack:
         offer = partial(require_all_days, lambda one: self._offer(one, ticket, holders))
         ack = await admit(segment, self._pieces, offer, holders.have_all, separate=separate, growing=growing)

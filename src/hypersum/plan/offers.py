@@ -31,7 +31,7 @@ class Offer(Struct, frozen=True):
     identities: Mapping[int, bytes] = {}  # If asked: its identity after some numbers of packets.
     # The taps whose packets it was refused as a copy of. Only the drops that it states are then taken.
     copy_of: tuple[str, ...] = ()
-    growing: bool = False  # More of its file may follow, as after any append.
+    growing: bool = False  # More of its file may follow.
 
     @property
     def chain_days(self) -> list[str]:

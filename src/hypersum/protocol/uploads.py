@@ -243,7 +243,7 @@ class EndUpload(Call[Ending], frozen=True):
     counts: tuple[bytes, ...]
     parent: Parent | None = None
     separate: bool = False  # Take it even if it is a copy or a merge of counted captures.
-    growing: bool = False  # More of its file may follow, as after any append.
+    growing: bool = False  # More of its file may follow.
 
 
 class Bundled(Struct, frozen=True, array_like=True):
