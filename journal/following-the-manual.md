@@ -40,5 +40,5 @@ These messages were left as they are, since none hides a wrong result:
 
 - `cluster wait HOST` takes a machine's name only if it has several disks. For any other it says that no such node has joined, and waits for its ten minutes.
 - After `cluster new-disk`, the node's last log line is still the error about its empty folder.
-- On a silent link, the watcher says that the recorder's empty file "may be written in place".
+- On a silent link, the watcher said that the recorder's empty file "may be written in place", until [T1404](bugs/T1404.md).
 - The message about a missing `algebra` extra assumes a clone.

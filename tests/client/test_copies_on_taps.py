@@ -1,12 +1,19 @@
 """A file that the cluster calls a copy stays, is reported once, and holds no sign-off."""
 
+from collections import Counter
+from contextlib import closing
+
 import pytest
 
 from hypersum.errors import CopiedAppend, Copy, Refused
 from hypersum.periods import start_s
+from hypersum.protocol import api
 from hypersum.tap.disk.facts import IDLE_S
 from hypersum.tap.sender import Sender
 from hypersum.tap.sending import send
+from tests.capture import forms
+from tests.client.commands import run, write
+from tests.support.client import live
 from tests.support.client.live import Capture
 from tests.support.client.lost_files import capture_at
 from tests.support.client.watcher import MONDAY, TUESDAY, Tap
@@ -84,3 +91,23 @@ def test_an_append_that_is_a_copy_goes_again_with_what_follows_it(tap, ends_so):
     tap.wait(3 * IDLE_S)
     assert tap.signed == [("east", MONDAY)] and ("b.pcap" in tap.names()) == ends_so == len(tap.errors)
     assert ends_so or (parents[0].packets, tap.sent[2]) == (200, ("b.pcap", 600))
+
+
+def test_a_watcher_offers_a_copy_again_once_its_source_is_retracted(tmp_path, cluster, past_day):
+    def after_a_report():
+        tap.watcher.check_in(tap.watcher.book("east"), api.Watcher("a", "host", "", 0))()
+        tap.wait(10, steps=10)
+        while tap.watcher.book("east").unsent():
+            tap.wait()
+        return sum(isinstance(line, Copy) for line in tap.lines)
+
+    tap = live.Tap(tmp_path / "east", cluster, past_day)
+    capture, store = Capture(tap.noon_s), ("--store", tap.store)
+    run("send", write(tmp_path / "west/wrong.pcap", capture.data()), *store)
+    write(tap.folder / "part.pcap", forms.pcap(capture.packets[100:400]))
+    with closing(tap.watcher):
+        assert after_a_report() == after_a_report() == 1
+        run("retract", past_day, "--tap=west", "--yes", *store)
+        while not tap.link.call(api.CheckIn("east", copied=(past_day,))).retracted:
+            tap.wait()
+        assert after_a_report() == 1 and tap.cells() == Counter(capture.keys[100:400])

@@ -9,12 +9,16 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from hypersum.errors import Denied
 from hypersum.periods import start_s
-from hypersum.tap import watch
+from hypersum.tap import ledger, watch
 from hypersum.tap.disk.facts import IDLE_S
+from hypersum.tap.sender import Sender
+from hypersum.tap.sending import send
 from hypersum.tap.state import state_folder
+from tests.client.spools import NotingCluster
 from tests.support.client.live import Capture
 from tests.support.client.lost_files import capture_at
 from tests.support.client.watcher import MONDAY, tap  # noqa: F401
@@ -155,4 +159,37 @@ def test_an_unreadable_file_that_was_no_capture_holds_nothing_once_it_has_gone(t
     put(tap.folder / "core", b"no capture" * 100, NOON_S)
     tap.wait()
     (tap.folder / "core").unlink()
+    assert signs_off(tap)
+
+
+def test_a_watcher_that_began_after_a_days_end_says_what_its_sign_off_waits_for(tap):
+    tap.restart()
+    tap.wait(60)
+    assert not tap.signed and sum("five quiet minutes" in note for note in tap.notes) == 1
+    assert signs_off(tap)
+
+
+def test_a_file_that_send_could_not_note_in_a_locked_ledger_stays_and_holds_nothing(tap, monkeypatch):
+    monkeypatch.setattr(ledger, "LOCK_WAIT_S", 0)
+    tap.up = False
+    tap.add("b.pcap", WHOLE.data())
+    tap.wait()
+    tap.up = True
+    with closing(sqlite3.connect(next(state_folder().glob("ledger-*.sqlite")))) as db:
+        db.execute("BEGIN IMMEDIATE")
+        result = send(Sender(tap), [tap.folder / "b.pcap"], remove_sent=True)
+    assert signs_off(tap) and "is locked" in str(result.failures)
+
+
+def test_a_hold_from_another_clusters_ledger_is_paid_by_a_compressed_file_that_was_sent_before(tap):
+    other = NotingCluster()
+    other.up, other.config = False, replace(other.config, ca_certificate="other", token="other")
+    tap.watcher.close()
+    put(tap.folder / "b.pcap", WHOLE.data(300), NOON_S + 30)
+    with closing(watch.Watcher(Sender(other), [tap.folder], clock=lambda: tap.now_s)) as watcher:
+        watcher.step()
+        (tap.folder / "b.pcap").unlink()
+        put(tap.folder / "b.pcap.gz", gzip.compress(WHOLE.data()), NOON_S + 60)
+        tap.restart()
+        tap.wait()
     assert signs_off(tap)

@@ -6,6 +6,7 @@ import gzip
 import os
 import threading
 from collections import Counter
+from contextlib import ExitStack
 from types import SimpleNamespace
 
 import pytest
@@ -15,6 +16,7 @@ from hypersum.tap.disk import facts, writers
 from hypersum.tap.pipes import Pipes
 from tests.client.commands import run, write
 from tests.client.spools import NotingCluster, pretend_hidden_writers, pretend_mounted
+from tests.support.client import watcher as stepped
 from tests.support.client.live import Capture, tap  # noqa: F401
 
 
@@ -23,6 +25,46 @@ def writer(request, monkeypatch, tmp_path):
     if request.param == "hidden":
         pretend_hidden_writers(monkeypatch, tmp_path / "east")
     return request.param
+
+
+def test_a_rotation_of_many_files_lists_the_processes_descriptors_once(tap, monkeypatch):
+    def noting(path=".", usual=os.scandir):
+        listed.append(str(path))
+        return usual(path)
+
+    listed, captures = [], [Capture(tap.noon_s, seed=seed) for seed in range(8)]
+    monkeypatch.setattr(os, "scandir", noting)
+    with ExitStack() as stack:
+        for number, capture in enumerate(captures):
+            stack.enter_context((tap.folder / f"{number}.pcap").open("wb", 0)).write(capture.data())
+        tap.wait(10, steps=10)
+        assert listed.count(f"/proc/{os.getpid()}/fd") == 1
+        assert tap.cells() == sum((capture.cells() for capture in captures), Counter())
+
+
+@pytest.mark.parametrize("size", [0, 24])
+def test_a_silent_links_new_file_is_not_said_to_be_written_in_place(tmp_path, monkeypatch, size):
+    spool = stepped.Tap(tmp_path / "east")
+    pretend_hidden_writers(monkeypatch, spool.folder)
+    with write(spool.folder / "a.pcap", Capture(10**9).data()[:size]).open("ab"):
+        spool.wait(20)
+    assert spool.notes == []
+
+
+def test_a_file_that_was_only_guessed_to_be_closed_is_read_once_it_is_still(tap, monkeypatch):
+    pretend_hidden_writers(monkeypatch, tap.folder)
+    monkeypatch.setattr(writers, "is_refused_a_lease", lambda _: None)  # It is another user's.
+    tap.remove_sent, capture, other = False, Capture(tap.noon_s), Capture(tap.noon_s, seed=1)
+    tap.restart()
+    for name, data, after_s in (
+        ("a.pcap", capture.data(200), 20),
+        ("b.pcap", other.data(), 21),
+        ("a.pcap", capture.data(), 60),
+    ):
+        os.utime(write(tap.folder / name, data), (tap.noon_s + after_s,) * 2)
+        tap.watcher.scan()
+    tap.wait(20, steps=20)
+    assert tap.cells() == capture.cells() + other.cells()
 
 
 @pytest.mark.parametrize("restart", ["no", "with notes", "without notes"])

@@ -4,6 +4,7 @@
 
 import mmap
 import os
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -201,3 +202,18 @@ def test_what_rsync_appends_to_a_removed_file_is_sent_without_another_run(tap):
     append_after_removal(tap.folder / "a.pcap", capture.data(), len(capture.data(200)))
     tap.wait(10, steps=10)
     assert tap.link.call(api.GetDay(tap.day)).packets == 600
+
+
+def test_a_slow_watcher_sends_a_tiny_file_only_once_more_before_it_removes_it(tmp_path, monkeypatch):
+    def slowly(*given, usual=removal.remove_sent, **options):
+        spool.now_s += 0.05
+        return usual(*given, **options)
+
+    spool = stepped.Tap(tmp_path / "east")
+    spool.restart(remove_sent=True)
+    monkeypatch.setattr(removal, "remove_sent", slowly)
+    for number in range(200):
+        spool.add(f"{number}.pcap", Capture(int(spool.now_s) - 1000 + 3 * number, 2).data())
+    while len(spool.names()) > 1:
+        spool.wait()
+    assert max(Counter(spool.sent).values()) == 2

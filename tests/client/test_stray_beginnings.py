@@ -97,15 +97,7 @@ def test_after_a_deletion_each_file_that_begins_with_one_filler_has_to_come_back
     assert signs_off(tap)
 
 
-@pytest.mark.parametrize(
-    "first",
-    [
-        30,
-        pytest.param(
-            600, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="T705: it may begin it")
-        ),
-    ],
-)
+@pytest.mark.parametrize("first", [30, 600])
 def test_a_short_file_with_anothers_filler_makes_up_for_itself(tap, first):
     def bring_both():
         for second, count in (0, first), (100, 30):

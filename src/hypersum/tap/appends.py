@@ -30,7 +30,7 @@ from hypersum.plan.file_runs import Runs, real_runs, runs_with
 from hypersum.plan.receipt import Ack, Parent
 from hypersum.tap.disk.facts import IDLE_S, Stamp
 from hypersum.tap.disk.openings import sight_of
-from hypersum.tap.disk.writers import HEAD_BYTES, Overwritten, Past, Progress, has_any_writer
+from hypersum.tap.disk.writers import HEAD_BYTES, Descriptors, Overwritten, Past, Progress, has_any_writer
 from hypersum.tap.file import File, Mark
 from hypersum.work.pieces import first_carry
 
@@ -184,7 +184,7 @@ class Chain:
         size = min(offset, HEAD_BYTES)
         return os.pread(self._file.fileno(), size, 0), os.pread(self._file.fileno(), size, offset - size)
 
-    def cut(self, *, closed: bool, cores: float = 1) -> Append | None:
+    def cut(self, *, closed: bool, cores: float = 1, descriptors: Descriptors | None = None) -> Append | None:
         """Return the next whole records, if there are new packets. Raises Refused or Overwritten.
 
         `cores` is this file's share of the tap's.
@@ -196,7 +196,7 @@ class Chain:
         size = (file := self.look()).stamp.size
         writing = self.has_writer()  # Another writer may have opened it since it was closed.
         if not (closed := closed and not writing) and writing is not False:
-            if (final := self._progress.final_size(IDLE_S)) is None:
+            if (final := self._progress.final_size(IDLE_S, descriptors)) is None:
                 return None
             size = max(start, min(size, final))
         if not head.startswith((seen := self._edges_at(size))[0][: len(head)]):

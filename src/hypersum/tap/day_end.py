@@ -31,7 +31,7 @@ class MovingOn:
         self.restart(now_s)
 
     def restart(self, now_s: float) -> None:
-        self._began_s, self._today = now_s, day_at(now_s)
+        self.began_s, self._today = now_s, day_at(now_s)
         self.noted_s = now_s  # The clock may be wrong for only a part of a step.
         self._reached: dict[str, str] = {}  # By tap: see `day_reached`.
         self._early_s: dict[tuple[str, str], int] = {}  # By tap and head, a file's end that was too early.
@@ -44,7 +44,7 @@ class MovingOn:
 
     def active_s(self, tap: str) -> float:
         """Return when the tap's latest closed file came."""
-        return max(self._began_s, self._arrived_s.get(tap, 0))
+        return max(self.began_s, self._arrived_s.get(tap, 0))
 
     def note_end(self, tap: str, head: str, last_s: int, written_s: float, now_s: float) -> None:
         """Note the day that a file's last packet shows its tap to have reached.

@@ -5,15 +5,17 @@ back. So the book notes how much of each file was acknowledged in which life, an
 with what its deletions took.
 """
 
-from collections.abc import Container
+from collections import defaultdict
+from collections.abc import Container, Mapping
 from typing import NamedTuple
 
 from hypersum.capture.census import SHARED_START
+from hypersum.periods import DAY_S, start_s
 from hypersum.plan.deleted_files import digest_with
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
 from hypersum.tap.book import DAYS, LIVES, NOTES, Book
-from hypersum.tap.disk.facts import IDENTITY_DIGITS, forms_of
+from hypersum.tap.disk.facts import IDENTITY_DIGITS, day_at, forms_of, may_be_one
 from hypersum.tap.file import File, State
 
 KEPT_FILES = 50_000  # Of signed days. If an older one is deleted, it needs `send --done`.
@@ -31,6 +33,7 @@ class Held(NamedTuple):
     own_resent: int = 0  # How many of those were counted as this tap's loss.
     own_packets: int = 0  # Its lengths before those. What it has gained since must hide no other file's lack.
     length: int = 0  # As a deletion would count it. Appends that have only later days don't add to it.
+    head: str = ""  # Its `Sight.head`, unless an earlier release noted it.
 
     def made_up_for(self) -> "Held":
         return self._replace(
@@ -81,12 +84,16 @@ def _note_file(book: Book, day: str, file: File | None, ack: Ack, length: int) -
     earlier = next(filter(files.get, [name, *(ack.head + form for form in forms_of(seen))]), "")
     if earlier == ack.head != name and life > files[earlier].life and not (file and file.sight.is_steady):
         earlier = ""  # Only its first packet was noted, and other files may begin with that.
-    # One that is too short for a start may be the beginning of another, which a long name doesn't show.
-    others = (held.packets >= SHARED_START or other.startswith(name) for other, held in files.items())
+    # One that is too short for a start may be the beginning of another. A long one's name doesn't show that.
+    others = (
+        may_be_one(held.head, seen) if held.packets >= SHARED_START else other.startswith(name)
+        for other, held in files.items()
+    )
     if not (earlier or ack.start) and files.keys() - {ack.head} and any(others):
         return False
     own = files.pop(earlier, None) or Held(0, life, NO_TIME)
     own = own._replace(first_us=(file.span_with(ack)[0] if file else 0) or own.first_us)
+    own = own._replace(head=max(seen, own.head, key=len))
     if ack.packets < own.packets or life < own.life:
         if life == own.life and length > own.length:  # A shorter copy may be the longest that this day has.
             book.put(LIVES, (day, ack.head), files | {earlier: own._replace(length=length)})
@@ -143,6 +150,26 @@ def doubt_copies(book: Book, day: str) -> None:
         book.put(NOTES, note, str(life))
         for file in copies:
             book.update(file.to(State.SEEN), is_urgent=True)
+
+
+def copies_by_day(book: Book) -> dict[str, list[File]]:
+    """Return the files here that were turned away as copies. One may reach into the day after its first."""
+    found = defaultdict[str, list[File]](list)
+    for file in book.here.values():
+        if file.state is State.COPY and (day := file.first_day):
+            for one in {day, day_at(max(0, min(start_s(day) + DAY_S, file.stamp.modified_s)))}:
+                found[one].append(file)
+    return found
+
+
+def note_retractions(book: Book, watcher: str, retracted: Mapping[str, int]) -> None:
+    """Have a day's copies judged again after each retraction, which may have taken what they copied."""
+    copies = copies_by_day(book) if retracted else {}
+    for day in retracted.keys() & copies.keys():
+        if book.tables[NOTES].get(note := f"retractions of {day} for {watcher}") != str(retracted[day]):
+            book.put(NOTES, note, str(retracted[day]))
+            for file in copies[day]:
+                book.update(file.to(State.SEEN), is_urgent=True)
 
 
 def note_signed(book: Book, day: str) -> None:

@@ -23,6 +23,7 @@ from hypersum.tap.file import UNSENT, File, State
 from hypersum.tap.rotations import awaited
 
 CONFIRMED_S = 3.0  # How long the cluster's word allows a file's removal.
+EXPLAINED_S = 10  # A busy link's next packets are acknowledged sooner.
 COVERED_S = 60  # A writer whose file ends so near midnight may have rotated there.
 
 
@@ -52,6 +53,7 @@ class Facts:
     writers: float = 1  # How many its folders have at most, by the operator's word.
     is_another_blind: bool = False  # One of the tap's other watchers is: see `state.py`.
     reached: str = ""  # The latest day in which an acknowledged file has ended.
+    began_s: float = 0
     active_s: float = 0  # When a closed file last came, or the watcher began.
 
 
@@ -248,7 +250,9 @@ def _until_it_is_over(book: Book, facts: Facts, day: str, now_s: float) -> Wait 
             reached.append(day_reached(day_s, file.stamp.modified_s, now_s) or "")
     is_quiet = now_s - max(facts.active_s, end_s, *(file.seen_s for file in book.busy.values())) >= IDLE_S
     if not (is_quiet or day < max(reached)):
-        return Wait(book.tap, day, "")
+        is_slow = end_s <= facts.began_s and now_s - facts.active_s >= EXPLAINED_S
+        reason = "it began after that day, and waits for a new packet or for five quiet minutes"
+        return Wait(book.tap, day, reason * is_slow)
     for writer in awaited(book.files.values(), end_s, now_s):
         if not (is_quiet and (now_s >= writer.overdue_s or writer.last_s >= end_s - COVERED_S)):
             return Wait(book.tap, day, "it waits for the next file of each of its writers")

@@ -40,7 +40,7 @@ from hypersum.tap.day_end import MovingOn
 from hypersum.tap.days import note_days
 from hypersum.tap.disk.facts import IDLE_S, LATE_S, RETRY_S, SETTLE_S, Stamp, Unfinished, day_at
 from hypersum.tap.disk.listing import uncompressed_name
-from hypersum.tap.disk.writers import Overwritten, Past, is_local
+from hypersum.tap.disk.writers import Descriptors, Overwritten, Past, is_local
 from hypersum.tap.file import UNSENT, Appended, File, Mark, State
 from hypersum.tap.sender import Sender
 from hypersum.tap.workers import each
@@ -280,15 +280,15 @@ class Following:
             return [track for track in due if track.unanswered and not failures[track]]
 
         jobs = self._sender.jobs
-        failures = in_parallel(self._cut, due)
+        failures = in_parallel(partial(self._cut, Descriptors()), due)
         for some in each(send_together, [one for one in _bundles(unsent()) if len(one) > 1], jobs):
             failures |= some
         return failures | in_parallel(self._send_alone, unsent())
 
-    def _cut(self, track: _Track) -> None:
+    def _cut(self, descriptors: Descriptors, track: _Track) -> None:
         chain, cores = track.chain, len(os.sched_getaffinity(0)) / len(self._tracks)
         track.is_stale = bool(track.unanswered)
-        append = track.unanswered or chain.cut(closed=track.closed, cores=cores)
+        append = track.unanswered or chain.cut(closed=track.closed, cores=cores, descriptors=descriptors)
         if append and (track.is_stale or self._is_worth_sending(track, append)):
             track.unanswered = append
             chain.cut_ahead(append, cores=cores)
@@ -332,14 +332,14 @@ class Following:
         return True
 
     def _on_progress(self, track: _Track, read_s: float) -> None:
-        chain, read = track.chain, track.chain.reading
+        chain, read, book = track.chain, track.chain.reading, self._book_of(track.tap)
         track.closed = bool(read and read.closed)
-        if not read and not track.has_waited:
+        if not read and not track.has_waited and (file := book.here.get(track.path)) and file.sight.head:
             track.has_waited = True
             self._sender.on_note(
                 f"{track.path}: it waits to grow or be closed, since it may be written in place"
             )
-        mark, book = chain.finished() or chain.mark, self._book_of(track.tap)
+        mark = chain.finished() or chain.mark
         # An append vouches for its earlier days too.
         if read and (ack := chain.mark.ack if chain.mark else chain.ack):
             note_days(book, read.file, ack, anew=track.new_days, is_whole=False)

@@ -125,6 +125,7 @@ class Ledger:
             0,
             0,
         )  # Of the file, which may be replaced, and of the last row that was read.
+        self.was_locked = False  # By another process, at the last failure.
         self._stamp: Stamp | None = None
         self._copied: object = None
         self._saved_s, self._retry_s, self._has_failed = 0.0, 0.0, False
@@ -236,8 +237,9 @@ class Ledger:
 
     def _on_failure(self, error: Exception, effect: str) -> bool:
         """Report it. If the file is damaged, go on from the second copy, and return True."""
-        is_mended = False
-        is_damaged = isinstance(error, ValueError) or getattr(error, "sqlite_errorcode", 0) & 0xFF in DAMAGE
+        is_mended, code = False, getattr(error, "sqlite_errorcode", 0) & 0xFF
+        is_damaged = isinstance(error, ValueError) or code in DAMAGE
+        self.was_locked = code == sqlite3.SQLITE_BUSY
         if self._today and is_damaged:
             with suppress(OSError):
                 effect, is_mended = self._mend(self._today()), True

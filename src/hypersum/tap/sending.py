@@ -122,7 +122,8 @@ class _Run(Driver):
             for book in self.books.values() if self.policy.until_archived else ():
                 self.check_in(book)()
         finally:
-            self._remove()
+            self._remove(is_last=True)
+            self._save()  # That may have made room for it.
 
     def _take(self, file: File, outcome: Outcome) -> None:
         self._outcomes[file.path], book, result = outcome, self.book(outcome.tap), outcome.result
@@ -181,9 +182,16 @@ class _Run(Driver):
             ledger.book.settle()
             ledger.save(at_once=True)
 
-    def _remove(self) -> None:
+    def _remove(self, *, is_last: bool = False) -> None:
         self._save()  # A watcher must never miss a file before it can know that it was sent.
         for effect in only(Remove, self.decide()) if self.policy.remove_sent else ():
+            ledger = self._ledgers.get(self.sender.tap_of(effect.file.path))
+            if ledger and ledger.is_behind and ledger.was_locked:
+                if is_last:
+                    self.fail(
+                        HypersumError(f"{effect.file.path}: sent, but not removed: {ledger.path} is locked")
+                    )
+                continue
             self.put_off(effect.file, NEVER_S)
             try:
                 if not self.remove(effect):

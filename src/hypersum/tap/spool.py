@@ -263,7 +263,9 @@ class Spool(Driver):
         # Without the kernel's word: tcpdump closes one file before it opens the next.
         is_open = file.stamp.modified_ns >= newest_ns(file.path.parent) if writing is None else writing
         if not is_open:
-            file = replace(file, past=Past.REUSED, retry_s=0 if file.retry_s == NEVER_S else file.retry_s)
+            # A mere guess mustn't keep it unread for good.
+            past = Past.REUSED if writing is False else Past.UNKNOWN
+            file = replace(file, past=past, retry_s=0 if file.retry_s == NEVER_S else file.retry_s)
         return replace(file, is_open=is_open, is_guessed=writing is None, was_seen_closed=was_seen_closed)
 
     def _newest_ns(self, scan: Scan, folder: Path) -> int:
@@ -308,6 +310,10 @@ class Spool(Driver):
             return False
         neighbours.take_holds(book, others, is_own, is_new="begun" not in book.tables[NOTES])
         book.put(NOTES, "begun", "yes")
+        # A compressed file that was sent before such a hold came had no reason to be measured.
+        for file in [one for held in book.away.values() for one in book.alike(held) if book.is_here(one)]:
+            book.update(measured(book, book.here[file.path]))
+        book.settle()
         return True
 
     def _note_disks(self, arrivals: set[tuple[str | None, Path]]) -> None:
@@ -362,7 +368,7 @@ class Spool(Driver):
     def facts(self, book: Book) -> Facts:
         facts = super().facts(book)
         facts.reached, facts.active_s = self.moving.reached(book.tap), self.moving.active_s(book.tap)
-        facts.full_for_s = self._full_folders(book)
+        facts.full_for_s, facts.began_s = self._full_folders(book), self.moving.began_s
         if days := unsigned(book, before=day_at(self.clock())):
             facts.missing_disks = dict(self._missing_disks(book, days[0]))
             facts.is_another_blind = self.presence.is_another_blind(book.tap)

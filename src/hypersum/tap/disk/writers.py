@@ -9,7 +9,9 @@ import errno
 import fcntl
 import os
 import signal
+import threading
 import time
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from enum import Enum, auto
@@ -155,34 +157,55 @@ class _Holder(NamedTuple):
     offset: int
 
 
-def _holders(descriptor: int) -> Iterator[_Holder]:
-    """Yield those that have a file open, unless they are hidden, as other users' processes are."""
-    status = os.fstat(descriptor)
-    name = Path(f"/proc/self/fd/{descriptor}").readlink().name
-    for process in filter(str.isdigit, os.listdir(PROCESSES)):  # noqa: PTH208
-        with suppress(OSError), os.scandir(PROCESSES / process / "fd") as links:
-            for link in links:
-                with suppress(OSError, KeyError):
-                    # By name first: asking about a file on a dead mount would hang.
-                    if os.readlink(link).endswith(name) and os.path.samestat(link.stat(), status):  # noqa: PTH115
-                        facts = _facts(PROCESSES / process / "fdinfo" / link.name)
-                        flags = int(facts["flags"], 8)
-                        offset = status.st_size if flags & os.O_APPEND else int(facts["pos"])
-                        yield _Holder(process, flags & os.O_ACCMODE != os.O_RDONLY, offset)
+class Descriptors:
+    """All processes' open files, but for hidden ones such as other users'.
 
+    They are listed once, when first asked for, since that takes long beside thousands of processes. So one
+    serves all the files that were open when it was made.
+    """
 
-def _writers_offset(descriptor: int) -> int | None:
-    """Return where the file's writers stand, or None if they are hidden."""
-    return min((holder.offset for holder in _holders(descriptor) if holder.writes), default=None)
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._by_name: dict[str, list[tuple[str, str]]] | None = None
+
+    def _named(self, name: str) -> list[tuple[str, str]]:
+        with self._lock:
+            if self._by_name is None:
+                found = defaultdict[str, list[tuple[str, str]]](list)
+                for process in filter(str.isdigit, os.listdir(PROCESSES)):  # noqa: PTH208
+                    with suppress(OSError), os.scandir(PROCESSES / process / "fd") as links:
+                        for link in links:
+                            with suppress(OSError):
+                                if (target := os.readlink(link)).startswith("/"):  # noqa: PTH115
+                                    found[target.rpartition("/")[2]].append((process, link.name))
+                self._by_name = found
+        return self._by_name.get(name, [])
+
+    def holders(self, descriptor: int) -> Iterator[_Holder]:
+        """Yield those that still have a file open, and where they stand now."""
+        status = os.fstat(descriptor)
+        # By name first: asking about a file on a dead mount would hang.
+        for process, number in self._named(name := Path(f"/proc/self/fd/{descriptor}").readlink().name):
+            with suppress(OSError, KeyError):
+                link = PROCESSES / process / "fd" / number
+                if link.readlink().name == name and os.path.samestat(link.stat(), status):
+                    facts = _facts(PROCESSES / process / "fdinfo" / number)
+                    flags = int(facts["flags"], 8)
+                    offset = status.st_size if flags & os.O_APPEND else int(facts["pos"])
+                    yield _Holder(process, flags & os.O_ACCMODE != os.O_RDONLY, offset)
+
+    def writers_offset(self, descriptor: int) -> int | None:
+        """Return where the file's writers stand, or None if they are hidden."""
+        return min((holder.offset for holder in self.holders(descriptor) if holder.writes), default=None)
 
 
 def is_written_from(target: Path, source: Path) -> bool:
     """Return whether a process is seen to write one file with the other open, as a compressor does."""
-    with suppress(OSError), target.open("rb") as file:
-        writing = {holder.process for holder in _holders(file.fileno()) if holder.writes}
+    with suppress(OSError), target.open("rb") as file, source.open("rb") as other:
+        descriptors = Descriptors()
+        writing = {holder.process for holder in descriptors.holders(file.fileno()) if holder.writes}
         # Its own descriptor of the source is left out, since a program may both watch and write.
-        with source.open("rb") as other:
-            reading = [holder.process for holder in _holders(other.fileno())]
+        reading = [holder.process for holder in descriptors.holders(other.fileno())]
         with suppress(ValueError):
             reading.remove(str(os.getpid()))
         return not writing.isdisjoint(reading)
@@ -228,7 +251,7 @@ class Progress:
         self._final = -1
         return True
 
-    def final_size(self, still_s: float) -> int | None:
+    def final_size(self, still_s: float, descriptors: Descriptors | None = None) -> int | None:
         """Return how many of an open file's bytes its writer has passed, or None if there is no telling.
 
         With no other sign, a file that hasn't changed for `still_s` is taken to be one that is appended to.
@@ -238,9 +261,9 @@ class Progress:
         if self._final == size:
             return size
         self._final = -1
-        if self._past is Past.GROWING and size - self._without_zeros(size) < HEAD_BYTES:
+        if not size or (self._past is Past.GROWING and size - self._without_zeros(size) < HEAD_BYTES):
             self._final = size
-        elif (offset := _writers_offset(self._descriptor)) is not None:
+        elif (offset := (descriptors or Descriptors()).writers_offset(self._descriptor)) is not None:
             if offset or not any(head):  # `pwrite` and `mmap` leave it at 0, however much they write.
                 self._final = min(offset, size)
         elif self._past in (Past.GROWING, Past.EMPTIED) or (
