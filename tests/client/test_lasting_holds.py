@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from hypersum.errors import Denied
 from hypersum.periods import start_s
 from hypersum.tap import ledger, watch
+from hypersum.tap.disk import room
 from hypersum.tap.disk.facts import IDLE_S
 from hypersum.tap.sender import Sender
 from hypersum.tap.sending import send
@@ -193,3 +194,18 @@ def test_a_hold_from_another_clusters_ledger_is_paid_by_a_compressed_file_that_w
         tap.restart()
         tap.wait()
     assert signs_off(tap)
+
+
+@pytest.mark.parametrize("is_full", [False, True])
+def test_a_watcher_that_is_locked_out_of_its_ledger_removes_only_from_a_full_disk(tap, monkeypatch, is_full):
+    monkeypatch.setattr(ledger, "LOCK_WAIT_S", 0)
+    monkeypatch.setattr(ledger, "CATCH_UP_S", 0)
+    monkeypatch.setattr(room, "is_full", lambda _: is_full)
+    tap.restart(remove_sent=True)
+    with closing(sqlite3.connect(next(state_folder().glob("ledger-*.sqlite")))) as db:
+        db.execute("BEGIN IMMEDIATE")
+        tap.add("b.pcap", WHOLE.data())
+        tap.wait()
+        assert tap.names() == ["b.pcap", "first.pcap"][: 2 - is_full]
+    tap.wait()
+    assert tap.names() == ["b.pcap"]

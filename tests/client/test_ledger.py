@@ -4,13 +4,15 @@ import fcntl
 import os
 import shutil
 import socket
+import sqlite3
+from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from hypersum.periods import DAY_S, start_s
-from hypersum.tap.book import DAYS
+from hypersum.tap.book import DAYS, NOTES
 from hypersum.tap.disk import mounts
 from hypersum.tap.disk.facts import IDLE_S
 from hypersum.tap.ledger import Ledger
@@ -170,3 +172,39 @@ def test_a_disk_whose_id_is_its_device_number_is_known_by_its_uuid(tmp_path, mon
     assert disk.is_there([]) and noted_by_060.is_there([])
     uuid = b"b" * 16
     assert not disk.is_there([])
+
+
+def test_a_writer_that_waits_for_the_ledger_does_not_keep_the_other_from_finishing(tmp_path, monkeypatch):
+    def refused_and_then_waiting():
+        """SQLite's wait is a series of such tries."""
+        (db := connect()).execute("PRAGMA busy_timeout = 0")
+        return Waiting(db)
+
+    class Waiting:
+        def __init__(self, db):
+            self.db, self.close, self.executemany = db, db.close, db.executemany
+
+        def execute(self, statement, *values):
+            if statement == "BEGIN IMMEDIATE":
+                with pytest.raises(sqlite3.OperationalError, match="locked"):
+                    self.db.execute(statement)
+                first.execute("COMMIT")
+            return self.db.execute(statement, *values)
+
+    def copy_holds():
+        with pytest.raises(sqlite3.OperationalError, match="locked"):
+            first.execute("SELECT * FROM rows")
+
+    notes = []
+    second = Ledger(tmp_path / "ledger.sqlite", "east", str, notes.append)
+    second.book.put(NOTES, "a", "yes")
+    second.save()
+    with closing(sqlite3.connect(second.path, timeout=0, isolation_level=None)) as first:
+        first.execute("BEGIN IMMEDIATE")
+        first.execute("DELETE FROM rows")
+        connect = second._connect
+        monkeypatch.setattr(second, "_connect", refused_and_then_waiting)
+        monkeypatch.setattr(second, "_copy_holds", copy_holds)
+        second.book.put(NOTES, "b", "yes")
+        second.save()
+    assert not notes and Ledger(second.path).book.tables[NOTES] == {"b": "yes"}

@@ -125,7 +125,7 @@ class Ledger:
             0,
             0,
         )  # Of the file, which may be replaced, and of the last row that was read.
-        self.was_locked = False  # By another process, at the last failure.
+        self._was_locked = False  # By another process, at the last failure.
         self._stamp: Stamp | None = None
         self._copied: object = None
         self._saved_s, self._retry_s, self._has_failed = 0.0, 0.0, False
@@ -135,6 +135,11 @@ class Ledger:
     def is_behind(self) -> bool:
         """Whether the book has changes that could not be stored."""
         return self._has_failed and bool(self.book.changes)
+
+    @property
+    def is_locked_out(self) -> bool:
+        """Whether that is only for another process's lock, so that removing a file would not help."""
+        return self.is_behind and self._was_locked
 
     def read(self, *, is_thorough: bool = True) -> bool:
         """Bring what others have written, and return whether that worked."""
@@ -164,8 +169,9 @@ class Ledger:
         try:
             durable.make_folder(self.path.parent)
             with closing(self._connect()) as db:
-                db.execute("PRAGMA locking_mode = EXCLUSIVE")  # Until the second copy is written too.
                 db.execute("BEGIN IMMEDIATE")
+                # Until the second copy is written too. One that waited in this mode would block the commit.
+                db.execute("PRAGMA locking_mode = EXCLUSIVE")
                 if not db.execute("PRAGMA user_version").fetchone()[0]:
                     for statement in (
                         *SCHEMA,
@@ -239,7 +245,7 @@ class Ledger:
         """Report it. If the file is damaged, go on from the second copy, and return True."""
         is_mended, code = False, getattr(error, "sqlite_errorcode", 0) & 0xFF
         is_damaged = isinstance(error, ValueError) or code in DAMAGE
-        self.was_locked = code == sqlite3.SQLITE_BUSY
+        self._was_locked = code == sqlite3.SQLITE_BUSY
         if self._today and is_damaged:
             with suppress(OSError):
                 effect, is_mended = self._mend(self._today()), True

@@ -186,7 +186,7 @@ class _Run(Driver):
         self._save()  # A watcher must never miss a file before it can know that it was sent.
         for effect in only(Remove, self.decide()) if self.policy.remove_sent else ():
             ledger = self._ledgers.get(self.sender.tap_of(effect.file.path))
-            if ledger and ledger.is_behind and ledger.was_locked:
+            if ledger and ledger.is_locked_out:
                 if is_last:
                     self.fail(
                         HypersumError(f"{effect.file.path}: sent, but not removed: {ledger.path} is locked")
