@@ -29,10 +29,13 @@ Release 0.10.0 worked the gap out anew for each version, from a record that a de
 
 A tap that is retired afterwards stays in the gap, since the packets are as absent as before. A folder publishes at once, so there is no time to retire a tap first. There `tap retire` holds for each day after the tap's last.
 
+A day that has expired has no publication, so it keeps such taps in its own record, and they reach readers and archives with its other marks. A day that is taken back learns from the day before at once.
+An earlier release's day gives its senders from its manifest when the next is published. That close waits up to 2 s for it, and the next version tries again. See [R1305](bugs/R1305.md).
+
 ## What is left
 
-- A day that has already expired, or came from an archive, learns nothing from a day before that comes later, until its next version.
-- A cluster knows no senders of a day that a release before 0.10.0 published, or that 0.10.0 took back or let expire.
+- Two days that both come back from archives keep the gaps that they came with, since the old site may have retired a tap.
+- A cluster knows no senders of a day that an earlier release let expire, until that is taken back.
 - In a cluster, `tap retire` clears no day that is already published. `tap add --silence 24h` does.
 - A folder whose taps are named after their days' folders gets a gap on each day. `build` already advises `--tap` for those.
 

@@ -121,6 +121,31 @@ def test_or_be_published_later(start_cluster, tmp_path):
     assert gaps_for_readers(store, SECOND) == WEST_MISSING
 
 
+def test_a_day_that_has_expired_learns_of_the_tap_too(start_cluster, tmp_path):
+    site, archive = hypersum.open(store := (cluster := start_cluster(1)).client_file), tmp_path / "archive"
+    with connect(cluster) as client:
+        send_second(client)
+        wait_for_bytes(client, client.manifest(SECOND), may_move=True)
+        site.archive(SECOND, to=archive, expire_here=True)
+        run("delete", SECOND, "--store", store)
+        for seed, tap in enumerate(("east", "west")):
+            client.upload(tap, "first", capture(FIRST, seed))
+        client.publish(FIRST)
+    assert gaps_for_readers(store, SECOND) == WEST_MISSING
+    site.archive(SECOND, to=archive)
+    assert gaps_for_readers(archive, SECOND) == WEST_MISSING
+    site.take_back(SECOND, source=archive)
+    assert gaps_for_readers(store, SECOND) == WEST_MISSING
+
+
+def test_and_so_does_one_that_comes_from_a_site_without_the_day_before(two_taps, start_cluster, tmp_path):
+    with connect(other := start_cluster(1)) as client:
+        send_second(client)
+    hypersum.open(other.client_file).archive(SECOND, to=tmp_path / "archive")
+    hypersum.open(store := two_taps[1]).take_back(SECOND, source=tmp_path / "archive")
+    assert gaps_for_readers(store, SECOND) == WEST_MISSING
+
+
 @pytest.mark.parametrize("order", ["day before first", "day before last", "the day itself", "retired"])
 def test_a_new_site_misses_the_tap_too(two_taps, start_cluster, tmp_path, order):
     old, store = two_taps

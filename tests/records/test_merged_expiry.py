@@ -154,6 +154,7 @@ OTHERS = {
     "signed_s": (("east", 7),),
     "own_taps": ("west",),
     "unlisted_senders": ("north",),
+    "missed": ("south",),
     "silences": {"west": 60},
     "writers": {"west": 4},
     "withdrawals": ("west",),

@@ -130,6 +130,7 @@ class Day(Struct, frozen=True, omit_defaults=True):
     retractions: int = 0  # How many such rounds it has had.
     # The receipts from this index on are known to have their notes of equal files: see `store/equals.py`.
     equals_from: int | None = None
+    missed: tuple[str, ...] = ()  # Stopped taps that it has learnt of while `off_site`, for its archive.
     undecodable: tuple[str, ...] = ()  # Never stored: it stands in for these keys (`store/undecodable.py`).
 
     @property

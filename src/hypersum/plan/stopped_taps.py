@@ -33,7 +33,9 @@ def silent_taps(
 
 
 def missing(day: Day, taps: Iterable[str]) -> Day:
-    """Return a day whose publication, if it has one, misses these taps too."""
+    """Return a day whose publication, if it has one here or in an archive, misses these taps too."""
+    if day.off_site:
+        return replace(day, missed=tuple(sorted({*day.missed, *taps})))
     if not (own := day.publication):
         return day
     return replace(

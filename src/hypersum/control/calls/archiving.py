@@ -215,6 +215,7 @@ class Archiving:
             silences=allowed_silences(day, self._term.state.taps),
             writers=day.writers | self._term.state.writers,
             signed_s={tap: signed_s.get(tap, 0) for tap in day.signed_off},
+            missed=day.missed,
         )
 
     def _held(self, day: Day, *, for_room: bool = False) -> api.HeldDay:
@@ -361,8 +362,10 @@ class Archiving:
         ]
         if unknown:
             self._term.handle(api.TakeTaps(tuple(unknown)))
-        following = self._index.day(stopped_taps.day_after(day.day))
-        if not following.taken_from:  # Otherwise it has brought its own gaps.
+        # Two days that have both come back have brought their gaps, and their site may have retired a tap.
+        if not (before := self._index.day(stopped_taps.day_before(day.day))).taken_from:
+            day = stopped_taps.after(day, before, self._rounds.runner.is_retired)
+        if not (following := self._index.day(stopped_taps.day_after(day.day))).taken_from:
             self._index.put(stopped_taps.after(following, day, self._rounds.runner.is_retired))
         return stopped_taps.missing(day, manifest.silent_taps)
 
@@ -408,6 +411,7 @@ def _taken_back(day: Day, version: api.Version, manifest: Manifest, now_s: float
         doubtful=version.doubtful and not version.until_heard,
         off_site="",
         off_site_files=b"",
+        missed=(),
         taken_from=version.taken_from,
         taken_version=snapshot.version,
         taken_cutoff=count,

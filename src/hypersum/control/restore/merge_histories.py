@@ -412,6 +412,7 @@ def _merge_day(base: _Version, versions: Sequence[_Version], commit: int) -> dic
         resumed=tuple(sorted(resumed)),
         doubted_s=max(version.day.doubted_s for version in versions),
         own_taps=tuple(sorted({*day.own_taps, *(tap for v in unerased for tap in v.day.own_taps)})),
+        missed=tuple(sorted({*day.missed, *(tap for v in unerased for tap in v.day.missed)})),
         doubtful=any(version.day.doubtful for version in unerased + anew),
         silences={tap: s for version in (*alive, base) for tap, s in version.day.silences.items()},
         writers={tap: n for version in (*alive, base) for tap, n in version.day.writers.items()},

@@ -59,6 +59,7 @@ TRIES_AT_ONCE = 4  # After a band fails. Each keeps the pieces that were counted
 CACHED_DAYS = 4
 OPENINGS_KEPT = 8  # Of the last rounds.
 SHOWN_S = 2.0  # Copies that were shown beside a round needn't be shown again, if it ends this soon.
+OLD_SENDERS_S = 2.0
 EARLY_S = 2.0  # From the start of an early round, which then stops waiting for a request.
 
 
@@ -188,6 +189,17 @@ class Runner:
                 taps = (await read_manifest(self._term.storage, own.manifest)).silent_taps
                 self._index.put(stopped_taps.missing(self._index.day(name), taps))
 
+    async def _learn_old_senders(self, name: str) -> None:
+        """An earlier release may have left a day's taps only in its manifest. No close waits long for it."""
+        day = self._index.day(name)
+        if (own := day.publication) and not day.unlisted_senders and day.equals_from is None:
+            with suppress(Unavailable, NotFound, Corrupt, TimeoutError):
+                async with asyncio.timeout(OLD_SENDERS_S):
+                    manifest = await read_manifest(self._term.storage, own.manifest)
+                unlisted = manifest.taps.keys() - self._state.listed_taps - {*manifest.unsigned_taps}
+                if (day := self._index.day(name)).publication == own and unlisted:
+                    self._index.put(replace(day, unlisted_senders=tuple(sorted(unlisted))))
+
     @contextmanager
     def _or_afresh(self, day: str, *, afresh: bool) -> Iterator[None]:
         """If a snapshot can't be read, have the next try take the other way."""
@@ -240,6 +252,8 @@ class Runner:
             return self.drafts.keep(name, draft)
         await self._keep_old_unsigned_taps(name, afresh=failure.afresh)
         await self._keep_old_silent_taps(name, afresh=failure.afresh)
+        if running.awaited or running.is_early:
+            await self._learn_old_senders(stopped_taps.day_before(name))
         ledger = await index.ledger(name)
         sent_since = {receipt.tap for receipt in ledger.receipts[contents.cutoff :]}
         day = index.day(name)

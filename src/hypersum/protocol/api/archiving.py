@@ -26,6 +26,7 @@ class Marks(Struct, frozen=True, omit_defaults=True):
     silences: dict[str, int] = {}  # A 0 undoes an archive's.
     signed_s: dict[str, int] = {}  # When each signed off. It is 0 if that came with the day, or before 0.7.0.
     writers: dict[str, int] = {}  # A 1 undoes an archive's.
+    missed: tuple[str, ...] = ()  # As in `Day`.
 
 
 class Version(Struct, frozen=True, omit_defaults=True):
@@ -95,7 +96,11 @@ class Version(Struct, frozen=True, omit_defaults=True):
         will_last = self._doubt_outlasts(marks) or (marks.doubtful and not marks.until_heard)
         return replace(
             self,
-            snapshot=replace(self.snapshot, withdrawn=tuple(sorted({*self.snapshot.withdrawn, *withdrawn}))),
+            snapshot=replace(
+                self.snapshot,
+                withdrawn=tuple(sorted({*self.snapshot.withdrawn, *withdrawn})),
+                silent=tuple(sorted({*self.snapshot.silent, *marks.missed})),
+            ),
             signed_off=tuple(sorted({*self.signed_off, *marks.signed_off} - withdrawn)),
             withdrawals=dict(sorted(ids.items())),
             ended={tap: id_ for tap, id_ in sorted(last.items()) if tap not in ids},
