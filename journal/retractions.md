@@ -81,17 +81,33 @@ An upload that equals a counted file is acknowledged without a receipt, so a res
 | Offer the other history's receipt again | Not enough by itself. The retraction deletes the capture within seconds, and often every copy |
 | **Let the history that has the file stand, while the other still keeps a snapshot from before they parted** | Chosen. Its matrix has the packets even without the capture. Past `keep_versions_s` the receipt is offered again |
 | After an `--undo`, always count the file | It loses nothing, but counts a file that nobody has sent again |
-| Note each file that its own tap repeats | Exact, but a folder that is sent twice would double the day's keys for good |
-| **Note each tap's last repeat in a day** | Chosen. One key, which a repeat writes again. A repeat of another file makes the retracted one count, which is the safe side |
+| Note each tap's last repeat in a day | Built first. One key, but a repeat of another file made the retracted one count |
+| **Note each file that its own tap repeats, until the day's captures expire** | Chosen. It is exact, and a folder that is sent twice adds its keys for a week. Then one is left for each tap |
 
 A first version still asked for the retraction's rebuild, as it does for any other history's, and that needs the very capture that has gone.
+
+## A retraction destroys nothing that an unheard history may need
+
+The rests of [E1102](bugs/E1102.md) and [B1207](bugs/B1207.md) had one cause. A retraction deleted the capture within seconds, on the guess that its catalog was the only one. The options were weighed by reasoning, and only the last was built.
+
+| Option | Where it fails |
+| --- | --- |
+| Ask for `--equal-too` while a node is unheard | In a large cluster some node nearly always is, so the option would become a habit |
+| Keep the capture until it would have expired | It proves nothing about the other history, and a sound cluster holds a wrong file for a week |
+| Delete no old capture at all while a node is unheard | One dead node would stop all expiry |
+| **The word names the blobs that had the file. They wait for the same proof as [the old journal](bugs/O130.md)** | Chosen |
+
+Histories part only where a catalog starts. So only blobs from before the last start are held, and only until each node that isn't drained has been heard without objecting. If the captures have expired, the day keeps its versions instead, unless the disks are short of room.
+A cluster that has heard all its nodes holds nothing. Held blobs aren't repaired, and don't hold up a drain.
+
+We looked for one rule that would end [N1201](bugs/N1201.md) too. That one destroyed no data, but lacked a record, so it needed the exact notes above.
 
 ## What is left
 
 - A sifting is one round, with 25 leaves for each tile of the table. It has not been run on a full day. In a folder, one process makes those leaves.
 - An open day is added up again in one round, without steps.
 - If two histories have both served, and the one that stands has the file and can't be added up without it, the day is only marked as doubtful.
-- After an `--undo`, a file that another history still has stays if its tap has repeated any file of that day there, or if that history's later captures have expired: see [N1201](bugs/N1201.md).
+- After an `--undo`, a file that another history still has stays if that history's later captures have expired: see [N1201](bugs/N1201.md).
 
 ## Changed tests
 

@@ -7,13 +7,13 @@ from unittest.mock import patch
 
 import pytest
 
+from hypersum.archive.entries import Entry
 from hypersum.control.rounds.runner import Runner
 from hypersum.control.rounds.sifter import sift_day
 from hypersum.control.rounds.tabler import MOST_STILL_S
 from hypersum.errors import Busy, Copy, HypersumError
 from hypersum.plan import records
 from hypersum.plan.ledger import Ledger
-from hypersum.plan.receipt import VOID
 from hypersum.plan.retraction import files_of
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
@@ -22,36 +22,33 @@ from tests.simulation.captures import File, file_of, spliced
 from tests.simulation.judge import now_s
 from tests.simulation.live import Followed
 from tests.simulation.loop import DAY, simulate
-from tests.simulation.restores import Restored, RestoreJudge
+from tests.simulation.restores import Restored
 from tests.support.simulation.days import is_sound
+from tests.support.simulation.fork_judge import ForkJudge, JudgedFork, RetractingJudge
+from tests.support.simulation.old_catalogs import stop
 from tests.support.simulation.restores import FILES, publish, restored
 from tests.support.simulation.side_histories import LONG, Fork, packets
+from tests.support.simulation.witnesses import start
 
 WRONG, FORK = LONG, spliced(LONG, 150, file_of(31, start_s=0, packets=200, cells=5))
 MISNAMED = File("another", WRONG.packets)
+SIBLING = File(WRONG.tap, file_of(32, start_s=1000, packets=120, cells=5).packets)
 
 
-class RetractionJudge(RestoreJudge):
-    """The wrong file alone may leave the day. All snapshots must still be just their files' cells."""
+class RetractionJudge(RetractingJudge):
+    """The wrong file alone may leave the day."""
 
-    def files_of(self, receipts):
-        return super().files_of(one for one in receipts if one is not VOID)
-
-    def _check_receipts(self, name, had):
-        pairs = zip(had, self.receipts(name), strict=False)
-        is_same = all(old.name == new.name or (old.name, new) == (WRONG.name, VOID) for old, new in pairs)
-        self.require(is_same and len(had) <= len(self.receipts(name)), "P1", f"{name} has lost receipts")
-
-    def lacking(self, name, files):
-        return [file for file in super().lacking(name, files) if file.name != WRONG.name]
+    def __init__(self, stored, files):
+        super().__init__(stored, files)
+        self.retracted.add(WRONG.name)
 
     def on_refusal(self, file, error):
         self.require(file is WRONG and isinstance(error, Copy), "P2", error)
 
 
-async def started(zones="abca", **more):
+async def started(zones="abca", judge=RetractionJudge, **more):
     settings = Settings(audit_every_s=1, give_up_node_s=10**6, **more)
-    cluster = Restored([*FILES, WRONG, FORK], zones, settings, piece_bytes=1024, judge=RetractionJudge)
+    cluster = Restored([*FILES, WRONG, FORK, SIBLING], zones, settings, piece_bytes=1024, judge=judge)
     await cluster.start_all()
     return cluster
 
@@ -343,20 +340,48 @@ def test_nothing_takes_an_equal_file_that_came_after_a_retraction_was_called_off
     simulate(scenario(), 0)
 
 
-async def parted(retracts, own, other, *, shared=(), is_pruned=False):
-    """One history retracts a file that both had, and then does `own`. The other does `other`."""
-    cluster = await started("abc" * 3, keep_versions_s=1 if is_pruned else 10**6)
-    cluster.judge.require, cluster.judge.on_ack, fork = lambda *_: None, lambda *_: None, Fork(cluster)
-    await fork.true_history([WRONG, FILES[0]], *shared)
+async def retract(cluster, file):
+    cluster.judge.retracted.add(file.name)
+    ledger = Ledger(one.record for one in await cluster.ask(api.ListReceipts(DAY)))
+    ids = tuple(one.id for one in files_of(ledger) if one.name == file.name)
+    await reach(cluster, await cluster.ask(api.Retract(DAY, ids)))
+
+
+async def undo_all(cluster):
+    await cluster.ask(
+        api.Retract(DAY, tuple(one.id for one in await cluster.ask(api.ListRetracted(DAY))), True)
+    )
+
+
+async def drop_captures(cluster):
+    await cluster.ask(api.Delete(DAY, captures_only=True))
+
+
+async def parted(
+    retracts, own, other, *, shared=(), is_pruned=False, files=FILES[:1], going=(WRONG,), last=None
+):
+    """One history retracts files that both had, and then does `own`. The other does `other`."""
+    cluster = await started("abc" * 3, judge=ForkJudge, keep_versions_s=1 if is_pruned else 10**6)
+    await (fork := JudgedFork(cluster)).true_history([WRONG, *files], *shared)
     for name, then in ("true", fork.side_history), ("side", fork.restore):
-        if name == retracts:
-            await reach(cluster, await ask_to_retract(cluster))
+        for file in going if name == retracts else ():
+            await retract(cluster, file)
         for step in own if name == retracts else other:
-            await (cluster.ask(await undoing(cluster)) if step == "undo" else publish(cluster, [step], DAY))
+            await (step(cluster) if callable(step) else publish(cluster, [step], DAY))
         await asyncio.sleep(30)  # What the history no longer needs is deleted.
+        if last and name == "side":
+            last(cluster)
         await then()
     await asyncio.sleep(30)
+    assert not cluster.judge.broken and cluster.judge.tally["restores"] == 2
     return cluster
+
+
+def lose_the_wrong_capture(cluster):
+    """As a fault would, or a release that had deleted it with its retraction."""
+    uploads = cluster.judge.uploads[WRONG.name]
+    for disk in cluster.disks.values():
+        disk.swap({name: blob for name, blob in disk.blobs.items() if owner_of(name) not in uploads})
 
 
 @pytest.mark.parametrize(
@@ -368,6 +393,9 @@ async def parted(retracts, own, other, *, shared=(), is_pruned=False):
         ("side", "kept", False),
         ("side", "kept", True),
         ("side", "expired", False),
+        ("side", "pruned", False),
+        ("side", "pruned", True),
+        ("side", "expired and pruned", False),
     ],
 )
 def test_nor_one_that_only_the_other_history_knew_of_once_the_retraction_has_ended(
@@ -375,9 +403,9 @@ def test_nor_one_that_only_the_other_history_knew_of_once_the_retraction_has_end
 ):
     async def scenario():
         more = FILES[1:3] * takes_more
-        shared = [api.Delete(DAY, captures_only=True)] * (state == "expired")
+        shared = [api.Delete(DAY, captures_only=True)] * ("expired" in state)
         steps = more[:1], [MISNAMED, *more[1:]]
-        cluster = await parted(retracts, *steps, shared=shared, is_pruned=state == "pruned")
+        cluster = await parted(retracts, *steps, shared=shared, is_pruned="pruned" in state)
         assert await packets(cluster) == 305 + 5 * len(more)
         assert "another file rests on" in cluster.judge.day(DAY).called_off
 
@@ -387,44 +415,27 @@ def test_nor_one_that_only_the_other_history_knew_of_once_the_retraction_has_end
 @pytest.mark.parametrize(("retracts", "late"), [("true", 3), ("side", 0), ("side", 3)])
 @pytest.mark.parametrize("has_capture", [True, False])
 def test_only_that_file_stays_and_readers_are_told_of_each_that_does(retracts, has_capture, late):
-    async def retract(cluster, file):
-        ledger = Ledger(one.record for one in await cluster.ask(api.ListReceipts(DAY)))
-        ids = tuple(one.id for one in files_of(ledger) if one.name == file.name)
-        await reach(cluster, await cluster.ask(api.Retract(DAY, ids)))
-
     def counted(cluster):
         ref = (newest := cluster.judge.day(DAY).publication).manifest.ref
         manifest = records.decode_manifest(cluster.judge._read(ref), ref)
+        assert not any(file.held for file in manifest.retracted)
         return newest.packets, {file.name for file in manifest.retracted if file.is_counted}
 
     async def scenario():
-        cluster = await started("abc" * 3, keep_versions_s=10**6)
-        cluster.judge.require, cluster.judge.on_ack, fork = lambda *_: None, lambda *_: None, Fork(cluster)
-        await fork.true_history([WRONG, *FILES[:2]])
-        uploads = set()  # The equal file's may have taken the place of the first.
-        for name, then in ("true", fork.side_history), ("side", fork.restore):
-            for file in (FILES[1], WRONG) if name == retracts else (*FILES[2 : 2 + late], MISNAMED):
-                await (retract(cluster, file) if name == retracts else publish(cluster, [file], DAY))
-                listed = await cluster.ask(api.ListReceipts(DAY))
-                uploads |= {one.record.segment.upload for one in listed if one.record.name == WRONG.name}
-            await asyncio.sleep(30)
-            for disk in cluster.disks.values() if name == "side" and not has_capture else ():
-                for blob in [blob for blob in disk.blobs if owner_of(blob) in uploads]:
-                    del disk.blobs[blob]
-            await then()
-        await asyncio.sleep(30)
+        other, last = [*FILES[2 : 2 + late], MISNAMED], None if has_capture else lose_the_wrong_capture
+        cluster = await parted(retracts, [], other, files=FILES[:2], going=[FILES[1], WRONG], last=last)
         if not has_capture:  # The day can't be added up again.
             assert counted(cluster) == (310 + 5 * late, {WRONG.name, FILES[1].name})
             await publish(cluster, [MISNAMED, FILES[0]], DAY)
             await retract(cluster, FILES[1])
-        assert counted(cluster) == (305 + 5 * late, {WRONG.name})
+        assert counted(cluster) == (305 + 5 * late, {WRONG.name}) and not cluster.judge.broken
 
     simulate(scenario(), 0)
 
 
-def test_if_the_retraction_has_deleted_all_that_was_left_of_it_the_day_waits_and_names_it():
+def test_if_a_fault_has_taken_all_that_was_left_of_it_the_day_waits_and_names_it():
     async def scenario():
-        cluster = await parted("side", [], [MISNAMED], is_pruned=True)  # The four never had a copy.
+        cluster = await parted("side", [], [MISNAMED], is_pruned=True, last=lose_the_wrong_capture)
         status = await cluster.ask(api.GetDay(DAY))
         assert status.packets == 305 and WRONG.name in status.waiting_for
         await cluster.send(MISNAMED)
@@ -433,14 +444,94 @@ def test_if_the_retraction_has_deleted_all_that_was_left_of_it_the_day_waits_and
     simulate(scenario(), 0)
 
 
+@pytest.mark.parametrize("has_expired", [False, True], ids=["kept", "expired"])
+@pytest.mark.parametrize("end", ["heard", "drained"])
+def test_what_had_the_file_goes_once_no_node_can_know_another_history(end, has_expired):
+    def is_kept():
+        return any(owner_of(name) in owners for member in others for name in cluster.disks[member].blobs)
+
+    async def scenario():
+        nonlocal cluster, others, owners
+        cluster = await started("abcabc", keep_versions_s=1)
+        await publish(cluster, [WRONG, FILES[0]], DAY)
+        owners = {cluster.judge.receipts(DAY)[0].segment.upload}
+        if has_expired:
+            await drop_captures(cluster)
+            owners = {owner_of(cluster.judge.day(DAY).newest.manifest.ref.blob)}
+        *others, absent = cluster.members
+        await stop(cluster, cluster.members, 30)
+        await start(cluster, others)
+        await reach(cluster, await ask_to_retract(cluster))
+        await cluster.crash(await cluster.coordinator(), 3)
+        await asyncio.sleep(60)
+        assert is_kept()
+        await (start(cluster, [absent]) if end == "heard" else cluster.drain(absent))
+        await asyncio.sleep(60)
+        assert not is_kept() and not cluster.judge.broken
+
+    cluster = others = owners = None
+    simulate(scenario(), 0)
+
+
 @pytest.mark.parametrize("is_sent_again", [False, True], ids=["not sent again", "sent again"])
 @pytest.mark.parametrize("retracts", ["true", "side"])
-def test_after_an_undo_it_counts_only_if_some_history_has_had_it_again(retracts, is_sent_again):
+@pytest.mark.parametrize("sibling", ["left alone", "repeated", "retracted and repeated"])
+def test_after_an_undo_it_counts_only_if_some_history_has_had_it_again(retracts, is_sent_again, sibling):
     async def scenario():
-        other = [WRONG] * is_sent_again + [FILES[1]]
-        cluster = await parted(retracts, ["undo"], other, is_pruned=retracts == "true")
-        assert await packets(cluster) == 10 + 300 * is_sent_again
+        other = [WRONG] * is_sent_again + [SIBLING] * ("repeated" in sibling) + [FILES[1]]
+        going, files = [WRONG] + [SIBLING] * ("retracted" in sibling), [FILES[0], SIBLING]
+        cluster = await parted(
+            retracts, [undo_all], other, is_pruned=retracts == "true", files=files, going=going
+        )
+        assert await packets(cluster) == 10 + 120 + 300 * is_sent_again
         assert (await cluster.send(WRONG)).new_packets == 300 * (not is_sent_again)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("is_sent_again", [False, True], ids=["before they parted", "since"])
+def test_a_days_notes_of_repeats_shrink_to_one_with_its_captures_and_still_tell_when(is_sent_again):
+    async def repeat(cluster):
+        await publish(cluster, [WRONG, SIBLING], DAY)
+        assert len(list(cluster.stored.under("equal/"))) == 2
+
+    async def scenario():
+        cluster = await started("abc" * 3, judge=ForkJudge)
+        await (fork := JudgedFork(cluster)).true_history([WRONG, SIBLING, FILES[0], WRONG, SIBLING])
+        await retract(cluster, WRONG)
+        await undo_all(cluster)
+        await fork.side_history()
+        if is_sent_again:
+            await repeat(cluster)
+        await drop_captures(cluster)
+        assert len(list(cluster.stored.under("equal/"))) == 1
+        await fork.restore()
+        assert await packets(cluster) == 125 + 300 * is_sent_again and not cluster.judge.broken
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N1201: no matrix can be made without it")
+def test_nor_if_the_other_history_has_let_later_captures_go():
+    async def scenario():
+        cluster = await parted("true", [undo_all], [FILES[1], drop_captures])
+        assert await packets(cluster) == 10
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("late", [0, 1], ids=["an older version", "one with a late file"])
+@pytest.mark.parametrize("retracts", ["true", "side"])
+def test_it_outlasts_the_other_historys_expiry_of_the_day_or_readers_are_told(retracts, late):
+    async def expire(cluster):
+        index = cluster.host(await cluster.coordinator()).node.election.coordinator.index
+        index.expire(DAY, Entry(DAY, "ab-0", index.day(DAY).last_version, 1, 305, "cd").name)
+
+    async def scenario():
+        cluster = await parted(retracts, [], [*FILES[1 : 1 + late], expire])
+        day = cluster.judge.day(DAY)
+        assert bool(day.off_site) == day.doubtful == bool(late)
+        assert late or await packets(cluster) == 5
 
     simulate(scenario(), 0)
 

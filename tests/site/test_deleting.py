@@ -154,12 +154,25 @@ def test_it_leaves_at_once_every_archive_that_the_command_can_reach(site, home, 
     assert Archive(away).is_withdrawn(DAY)
 
 
+def test_it_names_a_later_version_that_a_site_which_has_gone_back_never_had(site, home, tmp_path):
+    """That may be the right one, which the operator is about to take back."""
+    cells = site.send(DAY, 1)
+    site.archive(DAY, home, expire_here=True)
+    go_back = site.image(tmp_path / "image")
+    cells += site.send(DAY, 2)
+    cron(site, home)
+    go_back()
+    assert f"(600 packets) still stands for {DAY}" in delete(site, "--wrong").err
+    site.take_back(DAY, home)
+    assert cells_of(site.store, DAY) == cells
+
+
 def test_but_it_writes_in_no_other_users_folder(site, home):
     site.send(DAY, 1)
     cron(site, home)
     site.call(api.Delete(DAY, wrong=True))
     with patch("os.geteuid", return_value=home.stat().st_uid + 1):
-        assert "another user" in str(dict(withdraw_wrong(site.client, None, [DAY]))[str(home)])
+        assert "another user" in str(withdraw_wrong(site.client, None, [DAY]).failures[str(home)])
     assert not (home / "verdicts").exists()
 
 
@@ -408,7 +421,7 @@ def test_nor_does_a_deletion_that_is_killed_between_its_verdicts(site, home):
     choose(Archive(life_of(home)), DAY)
     site.call(api.Delete(DAY, wrong=True))
     with patch.object(Archive, "put_verdict", put_and_die), pytest.raises(Killed):
-        list(withdraw_wrong(site.client, site.call(api.GetHome()), [DAY]))
+        withdraw_wrong(site.client, site.call(api.GetHome()), [DAY])
     assert not cron(site, home).err and cells_of(home, DAY) == right
 
 

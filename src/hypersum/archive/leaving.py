@@ -1,8 +1,9 @@
 """What `delete` does in archives: it reads a day back from the home, or withdraws a wrong one from all."""
 
 import os
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from pathlib import Path
+from typing import NamedTuple
 
 from hypersum.archive.choosing import set_aside_wrong
 from hypersum.archive.copying import copy_days
@@ -68,18 +69,24 @@ def days_to_withdraw(cluster: Cluster, text: str) -> list[str]:
     return days
 
 
-def withdraw_wrong(
-    cluster: Cluster, home: api.Home | None, days: Collection[str]
-) -> Iterator[tuple[str, HypersumError]]:
-    """Tell each archive that these days were wrong, as its next run would. Yield the places that fail."""
-    others, names = cluster.call(api.ListArchives(), busy_s=120), set(days)
+class Withdrawal(NamedTuple):
+    failures: dict[str, HypersumError]  # By place.
+    standing: list[tuple[str, str]]  # Each day, with a life of it that is no version of the deleted one.
+
+
+def withdraw_wrong(cluster: Cluster, home: api.Home | None, days: Collection[str]) -> Withdrawal:
+    """Tell each archive that these days were wrong, as its next run would."""
+    others, names, done = cluster.call(api.ListArchives(), busy_s=120), set(days), Withdrawal({}, [])
     places = [home.place, *others] if home else others
     held = {day.day: day for day in held_days(cluster) if day.day in names} if places else {}
     for place in places:
         try:
-            _withdraw(_opened(home) if home and place == home.place else _other(place), held)
+            _withdraw(archive := _opened(home) if home and place == home.place else _other(place), held)
+            left = (one for day in held for one in archive.standing(archive.entries_of(day)))
+            done.standing.extend((one.day, archive.life_text(one)) for one in left)
         except HypersumError as error:
-            yield place, error
+            done.failures[place] = error
+    return done
 
 
 def _other(place: str) -> Archive:

@@ -73,7 +73,12 @@ def delete(
     if wrong and not dry_run:
         from hypersum.archive.leaving import withdraw_wrong
 
-        unheard = dict(withdraw_wrong(cluster, home, days))
+        unheard, standing = withdraw_wrong(cluster, home, days)
+        for name, life in standing:
+            note(
+                f"{life} still stands for {name}. "
+                f"If that is wrong too, run `hypersum archive {name} --withdraw` there"
+            )
         for place, error in unheard.items():
             note(f"{place} may serve what was deleted until `hypersum archive` has run to it: {error}")
         if home and home.place in unheard:

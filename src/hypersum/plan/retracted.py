@@ -32,6 +32,8 @@ class Retracted(Struct, frozen=True, omit_defaults=True, gc=False):
     turn: int = 0  # How many such words there have been. Each even one undoes the one before.
     is_counted: bool = False  # Only in a manifest: that snapshot has the file all the same.
     given_up: tuple[str, ...] = ()  # The other taps' equal files that the operator let go with it, by name.
+    # Only in a catalog: the owners of the blobs that had it, if a history that has yet to be heard may too.
+    held: tuple[str, ...] = ()
 
     @property
     def receipt(self) -> str:

@@ -97,7 +97,8 @@ class DayIndex:
         stand_ins = undecodable.stand_ins(dict(ChainMap(*read)))
         entries, shelves, words, notes = (undecodable.without(some, stand_ins) for some in read)
         index = cls(commits, layout.days(entries | shelves) | stand_ins, read_part)
-        index.retractions.days, index.equals = retractions.by_day(words), equals.Equals(notes)
+        index.retractions.load(words)
+        index.equals = equals.Equals(notes)
         for name, bare in layout.days(entries).items():
             own = {snapshot.version for snapshot in bare.snapshots}
             index._shelved[name] = tuple(one for one in index.days[name].snapshots if one.version not in own)
@@ -149,7 +150,10 @@ class DayIndex:
             deletes = layout.prefixes_up_to(name, day.archived) if day.archived > before.archived else []
             # Also those of a round that was cut short before its record.
             deletes += [layout.shares_prefix(name)] * bool((deletes or before.shares) and not day.shares)
-            deletes += [layout.resent_prefix(name)] * (before.expired < day.expired == day.receipts)
+            if before.expired < day.expired == day.receipts:
+                deletes.append(layout.resent_prefix(name))
+                for change in self.equals.shrink(name):
+                    self.commits.stage_encoded(*change)
             self._stage([day], {}, [*deletes, *stale_keys])
 
     def is_loaded(self, day: str) -> bool:
@@ -338,7 +342,7 @@ class DayIndex:
                 kept.on_relocated(index, old)
             self.edits[name] += 1
         for name in sorted(days) if decision.verdict.ack else ():
-            puts |= self.equals.note(name, around[name][1], offer.segment)
+            puts |= self.equals.note(self.day(name), around[name][1], offer.segment)
         self._stage(list(map(self.day, decision.receipts)), puts)
         if decision.verdict.ack:
             await self._take_statements(offer.segment, now_s)
@@ -460,7 +464,7 @@ class DayIndex:
 
     def delete(self, name: str, now_s: float = 0) -> None:
         """Leave the tombstone, the last version's number and, if its ledger is loaded, what went with it."""
-        day = (before := self.day(name)).after_deletion(self._tombstone(before), now_s)
+        day = (before := self.day(name)).after_deletion(self.tombstone(before), now_s)
         if self.loaded(name) and (before.lost is not None or not before.last_deletion):
             lost = lost_with(before.lost or {}, receipts := self._loaded_receipts(name))
             day = replace(day, lost=lost, lost_digests=digests_with(before.lost_digests, receipts))
@@ -469,12 +473,12 @@ class DayIndex:
     def expire(self, name: str, entry: str, files: bytes = b"") -> None:
         """Let go of a day that an archive has as this entry."""
         day = self.day(name)
-        self._empty(day.after_expiry(self._tombstone(day), entry, files))
+        self._empty(day.after_expiry(self.tombstone(day), entry, files))
 
     def _loaded_receipts(self, name: str) -> list[Receipt]:
         return [ledger.receipts[at] for at in ledger.real_from(0)] if (ledger := self.loaded(name)) else []
 
-    def _tombstone(self, day: Day) -> int:
+    def tombstone(self, day: Day) -> int:
         """Return an epoch above that of each of its receipts."""
         return max(self.commits.head.commit + 1, day.deleted) + 1
 

@@ -65,6 +65,11 @@ class Retractions:
     def __init__(self, commits: Commits) -> None:
         self._commits, self.days = commits, dict[str, dict[str, Retracted]]()
         self._unsaved = dict[str, Retracted]()
+        self.held = set[str]()  # Those of all words.
+
+    def load(self, entries: Mapping[str, bytes]) -> None:
+        self.days = by_day(entries)
+        self.held.update(owner for own in self.days.values() for file in own.values() for owner in file.held)
 
     def of(self, day: str) -> list[Retracted]:
         """Return the last word on each of a day's files, even if it has undone the retraction."""
@@ -78,6 +83,7 @@ class Retractions:
         for file in files:
             last = self.days.get(day.day, {}).get(file.id, replace(file, turn=0))
             if last.stands != stands:
+                file = replace(file, held=tuple(sorted({*last.held, *file.held})))
                 self.take(day.day, [replace(file, turn=last.turn + 1, at_s=now_s, life=day.deleted)])
 
     def take(self, day: str, files: Iterable[Retracted]) -> None:
@@ -87,6 +93,7 @@ class Retractions:
             if file.id not in own or own[file.id].turn < file.turn:
                 own[file.id] = replace(file, is_counted=False)
                 self._unsaved[_key(day, file)] = own[file.id]
+                self.held.update(file.held)
 
     def save(self) -> None:
         words, self._unsaved = iter(self._unsaved.items()), {}

@@ -15,6 +15,7 @@ from hypersum.plan.receipt import Receipt
 from hypersum.plan.retracted import Retracted
 from hypersum.plan.retraction import NAMED_FILES, counts, files_of, indexes_of, require_separable, without
 from hypersum.plan.stopped_taps import day_before
+from hypersum.store.blob_names import epoch_of, owner_of
 from hypersum.store.index import DayIndex
 from hypersum.work.pieces import Pieces
 from hypersum.work.site import Site
@@ -98,6 +99,16 @@ def say(index: DayIndex, name: str, files: Sequence[Retracted], now_s: float, *,
     index.retractions.say(index.day(name), files, now_s, stands=stands)
 
 
+def holding(day: Day, ledger: Ledger, file: Retracted, forkable: int) -> Retracted:
+    """Return a word that keeps the file's blobs from before another history may have parted.
+
+    That may have acknowledged an equal file, whose only copy they then are.
+    """
+    owners = {ledger.receipts[at].segment.owner for at in indexes_of(ledger, [file]) if at >= day.expired}
+    owners.update(() if day.keeps_all else (owner_of(one.manifest.ref.blob) for one in day.snapshots))
+    return replace(file, held=tuple(sorted(one for one in owners if one and epoch_of(one) < forkable)))
+
+
 def owing(day: Day, now_s: float) -> Day:
     """Return a day that is to be added up without its retracted files. An open one stays unpublished."""
     if day.publication:  # If its captures have expired, it is sifted instead.
@@ -117,7 +128,7 @@ async def ledger_to_add(index: DayIndex, site: Site, day: Day) -> Ledger:
 def as_listed(index: DayIndex, day: Day, ledger: Ledger, cutoff: int) -> list[Retracted]:
     """Return a day's retractions for the manifest of its next snapshot."""
     going = {file.id for file in leaving(index, day.day, ledger)} if day.retracting else ()
-    files = index.retractions.of(day.day)
+    files = (replace(file, held=()) for file in index.retractions.of(day.day))
     return [replace(file, is_counted=file.id not in going and counts(ledger, file, cutoff)) for file in files]
 
 

@@ -64,10 +64,12 @@ class Auditor:
         reader: CatalogReader,
         redundancy: Redundancy,
         needs_room: Callable[[], bool],
+        held: Collection[str],
     ) -> None:
         """`needs_room` says whether captures would have to go early if nothing else did."""
         self._term, self._state, self._journal, self._holdings = term, term.state, journal, holdings
         self._reader, self._redundancy, self._needs_room = reader, redundancy, needs_room
+        self._held = held  # As in `Retracted`.
         self.settled = SettledDays(term, reader, redundancy)
         self._ticket, self._serials = "", dict[str, str]()  # Of the last survey.
 
@@ -155,7 +157,8 @@ class Auditor:
             elif not days and (record := unexplained.keeping(blob)):
                 unexplained_sizes[section][record] += size
             elif folder_of(blob) in unlisted or (
-                folder_of(blob) == JOURNAL and epoch_of(owner_of(blob)) < forkable
+                (folder_of(blob) == JOURNAL or owner_of(blob) in self._held)
+                and epoch_of(owner_of(blob)) < forkable
             ):
                 litter[section].update(())  # It is looked at again, but can't be counted on.
             else:

@@ -1,6 +1,6 @@
 """What the catalog remembers for archives: the versions that were wrong, and how its runs have gone."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -54,6 +54,54 @@ def _upgraded(own: _Versions, day: Day) -> _Versions:
     return replace(own, wrong=(*wrong, *own.wrong), discarded=(), is_vouched=False, replaced=())
 
 
+def _current(own: _Versions, day: Day) -> _Versions:
+    own = _upgraded(own, day) if own.discarded or own.replaced else own
+    return own if own.since == day.last_deletion else replace(own, given=(), since=day.last_deletion)
+
+
+def _digests(own: _Versions, day: Day) -> dict[bytes, None]:
+    """Return all by which an archive may know the day's present life."""
+    # Runs of earlier releases, and those that a restore has forgotten, are not among the `given`.
+    kept = _joined(day.mended, (one.manifest.digest for one in day.snapshots if one.version))
+    entries = filter(None, map(Entry.parse, (day.taken_from, day.off_site)))
+    return dict.fromkeys((*kept, *own.given, *(bytes.fromhex(one.digest) for one in entries)))
+
+
+def _with_wrong(own: _Versions, day: Day, said_ms: int) -> _Versions:
+    digests = _digests(own, day)
+    earlier = (one for one in own.wrong if one.digest not in digests)
+    wrong = *earlier, *(api.Wrong(digest, said_ms, life=day.last_deletion) for digest in digests)
+    return replace(own, wrong=wrong[-KEPT_WRONG:])
+
+
+def joined_versions(
+    histories: Sequence[tuple[bytes | None, Day]], common: tuple[bytes | None, Day], merged: Day
+) -> bytes:
+    """Return a day's record after a restore, from each history's record and day, and their past's."""
+    past, *owns = (
+        _current(records.decode(data, _Versions) if data else _Versions(), day)
+        for data, day in (common, *histories)
+    )
+    said = [word for own in owns for word in own.wrong if word not in past.wrong]
+    undone = {word.digest for word in said if word.is_undone}  # The other may have taken one of them back.
+    words, given = list[api.Wrong](), list[bytes]()
+    for own, (_, day) in zip(owns, histories, strict=True):
+        is_gone, digests = own.since != merged.last_deletion, _digests(own, day)
+        meant = (one for one in said if one.life == own.since or one.digest in digests)
+        # The versions that it has made meanwhile have the files that another history has called wrong.
+        if is_gone and (
+            times := [one.said_ms for one in meant if not one.is_undone and one not in own.wrong]
+        ):
+            words += (one for one in _with_wrong(own, day, max(times)).wrong if one.digest not in undone)
+        else:
+            words += own.wrong
+            given += own.given if not is_gone or own.since != past.since else ()
+    # A word from after they parted comes last, and so stands. Of two such, to call it wrong is the safer.
+    words.sort(key=lambda one: (one not in past.wrong, not one.is_undone, one.said_ms, one.is_replaced))
+    wrong = tuple({one.digest: one for one in words}.values())[-KEPT_WRONG:]
+    return records.encode(replace(owns[0], given=_joined(given), since=merged.last_deletion, wrong=wrong))
+
+
 class Versions:
     """Knows exactly which archived matrices a deletion meant, whatever an archive calls their lives."""
 
@@ -65,9 +113,7 @@ class Versions:
         self.has_archives = any(one.given or one.archived for one in self._days.values())
 
     def _of(self, day: Day) -> _Versions:
-        own = self._days.get(day.day, _Versions())
-        own = _upgraded(own, day) if own.discarded or own.replaced else own
-        return own if own.since == day.last_deletion else replace(own, given=(), since=day.last_deletion)
+        return _current(self._days.get(day.day, _Versions()), day)
 
     def _put(self, day: Day, new: _Versions) -> None:
         if new != self._days.get(day.day, _Versions(since=new.since)):
@@ -120,14 +166,8 @@ class Versions:
         """Note that a day, as it was, has been deleted. Only if it was wrong does that concern an archive."""
         own = self._of(day)
         if is_wrong:
-            # Runs of earlier releases, and those that a restore has forgotten, are not among the `given`.
-            kept = _joined(day.mended, (one.manifest.digest for one in day.snapshots if one.version))
-            entries = filter(None, map(Entry.parse, (day.taken_from, day.off_site)))
-            digests = dict.fromkeys((*kept, *own.given, *(bytes.fromhex(one.digest) for one in entries)))
             said_ms = max([int(self._term.now_s() * 1000), *(one.said_ms + 1000 for one in own.wrong)])
-            earlier = (one for one in own.wrong if one.digest not in digests)
-            wrong = *earlier, *(api.Wrong(digest, said_ms) for digest in digests)
-            own = replace(own, wrong=wrong[-KEPT_WRONG:])
+            own = _with_wrong(own, day, said_ms)
         elif own.given:
             own = replace(own, wrong=tuple(replace(one, is_replaced=True) for one in own.wrong))
         self._put(day, own)
@@ -146,6 +186,12 @@ class _Run(Struct, frozen=True, omit_defaults=True):
     trouble: str = ""
     is_running: bool = False
     was_opened: bool = False
+
+
+def joined_runs(histories: Sequence[bytes]) -> bytes:
+    """Return the places of all histories, each as the first knows it."""
+    each = (records.decode(data, dict[str, _Run]) for data in reversed(histories))
+    return records.encode({place: run for runs in each for place, run in runs.items()})
 
 
 class Runs:

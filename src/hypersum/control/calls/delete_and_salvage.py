@@ -104,7 +104,9 @@ class Losses:
     async def delete(self, call: api.Delete) -> api.Deletion:
         if (day := self._index.day(call.day)).off_site and (call.give_up or call.wrong):
             if not call.dry_run:
-                self._index.put(day.after_deletion(day.deleted, self._now_s()))
+                # Only a new tombstone ends the copy that another history may have taken back.
+                tombstone = self._index.tombstone(day) if call.wrong else day.deleted
+                self._index.put(day.after_deletion(tombstone, self._now_s()))
             return api.Deletion(0, 0, 0)
         day = self._day(call.day)
         if call.give_up and call.captures_only:

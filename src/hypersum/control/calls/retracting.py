@@ -12,7 +12,7 @@ from hypersum.plan.retracted import Retracted
 from hypersum.plan.retraction import indexes_of, require_separable
 from hypersum.protocol import api
 from hypersum.store.index import DayIndex
-from hypersum.work.retracting import checked, leaving, ledger_to_retract, owing, say
+from hypersum.work.retracting import checked, holding, leaving, ledger_to_retract, owing, say
 
 
 class Retracting:
@@ -49,6 +49,8 @@ class Retracting:
             ledger = await ledger_to_retract(index, name)
             if files := checked(index, name, ledger, call.files, equal_too=call.equal_too):
                 self._room.require_room_to_rebuild(index.day(name))
+            if forkable := self._term.state.forkable:
+                files = [holding(index.day(name), ledger, file, forkable) for file in files]
         day, now_s = index.day(name), self._term.now_s()
         if files and not call.dry_run:
             say(index, name, files, now_s, stands=not call.undo)

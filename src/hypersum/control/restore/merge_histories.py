@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from hypersum.control.restore.archive_words import joined_words
 from hypersum.control.restore.histories import History, common_past
 from hypersum.control.restore.old_keys import OLD
 from hypersum.control.restore.reoffer import NEEDED, PUBLISHED, orphan_key
@@ -172,12 +173,28 @@ class _Version:
         is_alike = self.shares_deletion(other) and not (self.day.off_site or other.day.off_site)
         if not (is_alike and self.sound and self.history.told) or other.is_unique(self):
             return False
-        if other.words.needed_of(self.words):
-            return False
+        if other.words.needed_of(self.words):  # Those can be offered again, if their captures are kept.
+            return self.has_undone(other) and other.day.keeps_all
         if self.words.needed_of(other.words):  # Its matrix has the file even if the capture has gone.
-            return not other.has_pruned(self)
-        has_undone = any(not word.stands for word in self.words.unheard_by(other.words))
-        return has_undone and self.day.retractions > other.day.retractions
+            return not (other.has_pruned(self) or (other.has_undone(self) and self.day.keeps_all))
+        return self.has_undone(other)
+
+    def has_undone(self, other: "_Version") -> bool:
+        """Whether it has taken a file out and undone that, so that the other may have it by no right."""
+        return self.words.undone_beside(other.words) and self.day.retractions > other.day.retractions
+
+    def has_corrected(self, other: "_Version") -> bool:
+        """Whether it has retracted a file since they parted, which the other has yet to hear of."""
+        return self.history.told and any(word.stands for word in self.words.unheard_by(other.words))
+
+    def outlasts(self, other: "_Version") -> bool:
+        """Whether it has made a version without such a file, and the other only let an older one expire."""
+        common, is_expiry = _day_in(self.common, self.name), other.day.off_site and not other.has_erased(self)
+        is_older = other.has_deleted(self) and other.day.last_version <= common.last_version
+        is_made = self.sound and self.day.publication and self.day.retractions > common.retractions
+        return bool(
+            is_expiry and is_older and is_made and self.has_corrected(other)
+        ) and not self.has_deleted(other)
 
     def has_withdrawn(self, tap: str, signer: "_Version") -> bool:
         """Whether its last word on a tap is a withdrawal that the other's sign-off may not have followed."""
@@ -294,6 +311,7 @@ def merge(found: Sequence[History], commit: int) -> Merged:
             elif not any(version.sound and version.day.receipts >= base.day.receipts for version in versions):
                 result.shortened.append(name)
             merged |= _merge_day(base, versions, commit)
+    merged |= joined_words([one.entries for one in found], shared, merged)
     return result
 
 
@@ -342,7 +360,10 @@ def _base(versions: Sequence[_Version]) -> _Version:
         is_better = other.sound and not base.sound and not base.day.publication
         is_ahead = other.outweighs(base) or other.succeeds(base) or other.has_reopened(base)
         is_ahead = other.has_right_files(base) or (is_ahead and not base.has_right_files(other))
-        if (ends_it or is_better or is_ahead) and not base.has_deleted(other):
+        gives_way = (ends_it or is_better or is_ahead) and not (
+            base.has_deleted(other) or base.outlasts(other)
+        )
+        if gives_way or other.outlasts(base):
             base = other
     return base
 
@@ -423,6 +444,9 @@ def _merge_day(base: _Version, versions: Sequence[_Version], commit: int) -> dic
     )
     if expiries := [v.day for v in versions if v.day.off_site and not base.has_seen_expiry(v)]:
         day = _with_expiries(day, expiries, base)
+    expired_by = [version for version in versions if day.off_site and version.day.off_site == day.off_site]
+    if expired_by and all(any(v.has_corrected(one) for v in unerased) for one in expired_by):
+        day = replace(day, doubtful=True)  # The archive's version may have a retracted file.
     if rivals := [v for v in versions if v.has_deleted(base) and base.has_deleted(v)]:
         day = _with_deletions(day, base, rivals)
     record, old = layout.split(day)
@@ -478,6 +502,8 @@ def _orphans(loser: _Version, base: _Version, number: int) -> Iterator[tuple[str
     knows_past = base.sound and loser.history.left_first(base.history)
     since = base.day.deleted * deleted if parted is None else (parted + 1) * (deleted or knows_past)
     had = loser.common_receipts if base.sound else 0
+    if base.has_erased(loser) and loser.day.erased is not None and not loser.has_deleted(base):
+        had = max(had, loser.day.taken_cutoff)  # They are of the expired day that the base has deleted.
     for key, value in loser.entries.items():
         is_settled = base.sound and value in (base.entries.get(key), loser.common.get(key))
         if is_settled or key.startswith((layout.SHELVES, layout.shares_prefix(loser.name))):

@@ -189,7 +189,7 @@ class Orphans:
             self._doubt(_day_of(key))
         name = _day_of(key)
         words = self._index.retractions.of(name) if key.endswith(NEEDED) else ()
-        needed = [word for word in words if self._index.equals.need(name, word)]
+        needed = self._index.equals.needed(name, words)
         # Void receipts have no day, nor have those of format 1 that added nothing.
         return [
             _Orphan(key, r.segment, at < expired, r.other_days, bool(r.compacts_from))
@@ -216,8 +216,8 @@ class Orphans:
     async def _admit(self, orphan: _Orphan) -> None:
         segment, index = orphan.segment, self._index
         [day] = segment.days or [_day_of(orphan.record)]
-        words = (word for word in index.retractions.standing(day) if word.includes(segment))
-        if any(not index.equals.need(day, word) for word in words):
+        words = [word for word in index.retractions.standing(day) if word.includes(segment)]
+        if index.equals.needed(day, words) != words:
             return
         at = (ledger := await index.ledger(day)).index_of(segment.key)
         if not segment.days:  # It has only statements.

@@ -36,5 +36,18 @@ class Words:
         """Return those of the other's on which an upload rests that only this one has acknowledged."""
         if not (files := other.unheard_by(self)):
             return []
-        notes = [records.decode(one, equals.Equal) for one in self._unknown_to(other, equals.PREFIX)]
-        return [file for file in files if any(note.needs(file) for note in notes)]
+        # The note that is left of a tap's repeats is new, but the upload that it names may not be.
+        known = {one.name for some in (other.entries, self.common) for one in _notes(some) if one.is_repeat}
+        notes = (records.decode(one, equals.Equal) for one in self._unknown_to(other, equals.PREFIX))
+        return equals.needed((one for one in notes if one.file or one.name not in known), files)
+
+    def undone_beside(self, other: "Words") -> bool:
+        """Whether it has retracted a file and undone that, which the other has not been sent again."""
+        undone = {word for word in self.unheard_by(other) if not word.stands}
+        return bool(undone.difference(other.needed_of(self)))
+
+
+def _notes(entries: Mapping[str, bytes]) -> Iterator[equals.Equal]:
+    return (
+        records.decode(value, equals.Equal) for key, value in entries.items() if key.startswith(equals.PREFIX)
+    )

@@ -41,7 +41,7 @@ from hypersum.protocol import api
 from hypersum.protocol.copies import Upkeep
 from hypersum.protocol.repairs import ListSections
 from hypersum.protocol.watermark import Watermark
-from hypersum.store.blob_names import SECTION_EPOCHS, capture_section
+from hypersum.store.blob_names import SECTION_EPOCHS, capture_section, owner_of
 from hypersum.store.index import DayIndex
 from hypersum.store.journal import Journal
 from hypersum.store.waiting import wait_at_most
@@ -80,7 +80,9 @@ class Janitor:
         self.redundancy = Redundancy(term, index, holdings, self._reader)
         rounds.runner.is_lost = self.redundancy.is_lost
         rounds.runner.is_matrix_lost = lambda day: bool((loss := self.redundancy.loss(day)) and loss.snapshot)
-        self._auditor = Auditor(term, journal, holdings, self._reader, self.redundancy, self._needs_room)
+        self._auditor = Auditor(
+            term, journal, holdings, self._reader, self.redundancy, self._needs_room, index.retractions.held
+        )
         self._balancer = Balancer(term, holdings, self._auditor.settled, self.redundancy)
         self._thinner = Thinner(term, index, self.redundancy)
         self._draining = Draining(term, index, heartbeats, self.redundancy, self._auditor)
@@ -376,15 +378,20 @@ class Janitor:
         rest_s = self._state.settings.audit_every_s * max(1, len(self._waiting) / GROUPS_A_TURN)
         self._waiting[group] = _Waiting(monotonic() + rest_s, self._heartbeats.beats, eager)
 
+    def _holds_versions(self, day: Day) -> bool:
+        """Whether one may be all that is left of a retracted file, on which an unheard history may rest."""
+        owners = (owner_of(one.manifest.ref.blob) for one in day.snapshots)
+        is_held = day.retractions and not self._index.retractions.held.isdisjoint(owners)
+        return bool(is_held and self._state.forkable) and not (self.room.is_short or self._needs_room())
+
     def _prune(self) -> None:
         state, index = self._state, self._index
         if self._term.may_expire:
             now_s, settings = self._term.now_s(), self.room.settings()
             for day in expiry.dated(index.unsettled_days.values(), now_s):
                 index.put(day)
-            for day in expiry.pruned(
-                index.unsettled_days.values(), now_s, settings, self.redundancy.is_redundant
-            ):
+            days = [day for day in index.unsettled_days.values() if not self._holds_versions(day)]
+            for day in expiry.pruned(days, now_s, settings, self.redundancy.is_redundant):
                 index.put(day)
                 self.room.wait_afresh()
         for name in index.loaded_days():

@@ -121,6 +121,7 @@ class Wrong(Struct, frozen=True, array_like=True):
     said_ms: int  # When that was. It is 0 if release 0.10.0 took a later publication for that word.
     is_undone: bool = False  # The operator has since taken that manifest back, so no word on it holds.
     is_replaced: bool = False  # Some archive may have a later life, which has left the cluster too.
+    life: int | None = None  # The day's `last_deletion` until then, unless an earlier release noted it.
 
 
 class HeldDay(Struct, frozen=True, omit_defaults=True):
