@@ -19,7 +19,7 @@ It also took an append, a day's part or what a receipt adds for the file, in fiv
 
 - **An offer gets 2,000 looks at receipts.** Putting a file together and sending a segment count as several. The answer has a cursor for each day, and the lock is let go. Receipts only come at a ledger's end, so those that arrive meanwhile are in a later page, and the last page speaks for the day as it then is.
 - **A stamp** covers what a cursor rests on: deletions, retractions, the listed taps, and where the upload's own records begin. If it changes, the pages begin again.
-- **A suspect is a key and a mark.** The node seeks all the marks in one reading. Only then does it send for a file, one at a time, since one merge is proof enough.
+- **A suspect is a key and a mark.** The node seeks all the marks in one reading. Only then does it send for a file, since one merge is proof enough, and after that for all the others.
 - **A scout needs only the receipts of its second.** All the holders are gathered only if it is found, which nearly always means a true copy or merge.
 - **A file is put together in `plan/files.py` alone,** from the receipts that have its `start`. Only its last receipt in the first day that is searched does that, so no page need remember which files have been seen.
 
@@ -48,6 +48,6 @@ Two shortcuts around deleted days each let a copy count ([Z1101](bugs/Z1101.md),
 ## What is left
 
 - Two files that overlap by less than one of them is out of order look like one writer's, so no note is given. That is seed 1258755 of the fuzzer in [counting-records](counting-records.md): a file of 8 ms is joined to one that it overlaps. The fuzzer's model judged the added part alone, which is in order.
-- A large upload waits for as long as small files of its time keep coming, from taps that it is compared with. Each may lie wholly in it, and more arrive during each reading. To hold those back would hold up other taps. Listing the taps avoids it.
+- An upload of tens of millions of packets can still wait while tiny files of its time keep coming: see [Z1103](bugs/Z1103.md).
 - One file's receipts are put together in one step, and sent in one answer. Compaction keeps them few, but not those of appends that each have a stray.
 - An upload of hundreds of days is judged in all of them at each offer. It yields, but holds the lock.

@@ -12,6 +12,7 @@ from hypersum.errors import Copy, Refused
 from hypersum.periods import start_s
 from hypersum.plan import guard, ledger, records
 from hypersum.store import pacing
+from hypersum.work import proving
 from hypersum.work.intake import admit
 from tests.capture.forms import bulk
 from tests.client.copies import DAYS, Days, Pieces, with_days
@@ -208,7 +209,6 @@ def test_a_verdict_holds_for_the_day_as_it_is_after_the_last_page(change):
     with_days(scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Z1103: each new file needs another reading")
 def test_a_large_file_is_counted_while_small_ones_of_its_time_keep_coming():
     async def scenario(days):
         async def offer(one):
@@ -221,7 +221,6 @@ def test_a_large_file_is_counted_while_small_ones_of_its_time_keep_coming():
     with_days(scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Z1105: each file has a reading of its own")
 def test_a_file_that_lacks_one_record_of_each_of_many_is_read_only_a_few_times():
     async def scenario(days):
         for first in range(0, FEW * EACH, EACH):
@@ -230,4 +229,42 @@ def test_a_file_that_lacks_one_record_of_each_of_many_is_read_only_a_few_times()
         assert days.searches < FEW + 5
 
     seconds, sources = packets(FEW)
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("most_prints", [2**23, 1500, 150])
+@pytest.mark.parametrize("whole", [0, 1, 17, FEW - 1])
+def test_a_merge_is_found_among_many_files_of_which_it_lacks_one_record(whole, most_prints, monkeypatch):
+    async def scenario(days):
+        for first in range(0, FEW * EACH, EACH):
+            await days.send(
+                bulk(seconds[first : first + EACH], sources[first : first + EACH]), name=f"f{first // EACH}"
+            )
+        numbers = np.arange(len(sources))
+        changed = (numbers % EACH == 1) & (numbers // EACH != whole)
+        with pytest.raises(Refused, match=f"every packet of a/f{whole} "):
+            await days.send(bulk(np.r_[FIRST_S, seconds], np.r_[10**7, sources + 10**6 * changed]))
+
+    monkeypatch.setattr(proving, "MOST_PRINTS", most_prints)
+    seconds, sources = packets(FEW)
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("most_ranks", [2**18, 5000, 100])
+def test_a_slice_that_comes_after_other_small_files_still_makes_a_large_one_a_merge(most_ranks, monkeypatch):
+    async def scenario(days):
+        async def offer(one):
+            if not one.findings.ranks.below:
+                await days.send(
+                    part(packets(FEW), slice(len(days.files) * EACH, (len(days.files) + 1) * EACH))
+                )
+            elif not sliced:
+                sliced.append(await days.send(part(large, slice(70_000, 70_200))))
+            return await days.index.offer(one)
+
+        with pytest.raises(Refused, match="every packet of"):
+            await admit(days.segment_of(bulk(*large)), Pieces(days), offer)
+
+    monkeypatch.setattr(proving, "MOST_RANKS", most_ranks)
+    large, sliced = packets(FEW, 5000, 10**6), []
     with_days(scenario)

@@ -5,6 +5,7 @@ of those with the lowest ranks. So it tells, for any packet below its last mark,
 """
 
 import struct
+from bisect import bisect_left
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
@@ -58,12 +59,25 @@ class Sample(Struct, frozen=True, array_like=True, gc=False):
         return False if is_below else None
 
 
+class Ranks(Struct, frozen=True, array_like=True, gc=False):
+    """All of a capture's ranks below a bound, which tell of far more records than its sample does."""
+
+    below: int = 0
+    rising: bytes = b""  # Of 32 bits each.
+
+    def lacks(self, mark: Mark) -> bool:
+        ranks = memoryview(self.rising).cast("I")
+        at = bisect_left(ranks, mark.rank)
+        return mark.rank < self.below and (at == len(ranks) or ranks[at] != mark.rank)
+
+
 class Query(Struct, frozen=True):
-    """Asks about a piece's records in some times: for their prints, or for the marks of those like probes."""
+    """Asks about a piece's records in some times: for their prints, some marks, or their ranks."""
 
     times: Holes  # Half-open ranges of microseconds, at least one.
     ranges: Ranges = {}
     probes: bytes = b""  # Marks. Each is answered once at most.
+    ranks_below: int = 0  # It asks for each of those once, in order.
 
 
 def read_marks(data: bytes) -> Iterator[Mark]:

@@ -13,7 +13,9 @@ from hypersum.capture.window import MARK_FIELDS, Sampler
 
 
 def search(stream: Stream, carry: bytes | None, query: Query, *, last: bool, is_ordered: bool) -> bytes:
-    """Return the marks or prints that a query asks for. A piece that `is_ordered` is read only so far."""
+    """Return what a query asks for. A piece that `is_ordered` is read only so far."""
+    if query.ranks_below:
+        return _read_ranks(stream, carry, query.ranks_below, last=last)
     if not query.probes:
         return read_prints(stream, carry, query, last=last, is_ordered=is_ordered)
     ranks, last_us = np.sort(np.frombuffer(query.probes, MARK_FIELDS)["rank"]), query.times[-1][1] - 1
@@ -32,3 +34,12 @@ def search(stream: Stream, carry: bytes | None, query: Query, *, last: bool, is_
         if is_ordered and cursor.window.latest_s >= last_us // US + 2:
             break
     return packed_marks(found)
+
+
+def _read_ranks(stream: Stream, carry: bytes | None, below: int, *, last: bool) -> bytes:
+    sampler, found = Sampler(WINDOW_PACKETS + 1, below - 1), [np.empty(0, np.uint32)]
+    cursor = Cursor(stream, carry, last=last, sampler=sampler)
+    while cursor.step(WINDOW_PACKETS):
+        found.append(np.unique(np.frombuffer(sampler.marks, MARK_FIELDS)["rank"]))
+        sampler.clear()
+    return np.unique(np.concatenate(found)).tobytes()

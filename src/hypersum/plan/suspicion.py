@@ -7,7 +7,7 @@ last. The coordinator keeps nothing: each offer brings back the `Progress` of th
 from msgspec import Struct
 
 from hypersum.capture.census import HourCount
-from hypersum.capture.sample import Mark, Ranges
+from hypersum.capture.sample import Mark, Ranges, Ranks
 from hypersum.plan.receipt import Segment
 
 Cursor = dict[str, int]  # By day, how many of its receipts have been gone through.
@@ -85,6 +85,7 @@ class Suspicion(Struct, frozen=True):
     copy: CopyTest | None = None
     suspects: tuple[Suspect, ...] = ()
     merges: tuple[MergeTest, ...] = ()
+    served: int = 0  # Those are for so many of the `wanted`.
 
     @property
     def keys(self) -> list[str]:
@@ -104,4 +105,5 @@ class Findings(Struct, frozen=True):
     is_open: bool = False  # Some of the pages so far have yet to be answered.
     absent: frozenset[tuple[int, str]] = frozenset()  # The index of one of its records, and who lacks that.
     gone: frozenset[str] = frozenset()  # Their bytes are lost.
-    wanted: Place | None = None  # Of a suspect whose marks it has.
+    wanted: tuple[Place, ...] = ()  # Of some suspects whose marks it has.
+    ranks: Ranks = Ranks()  # Its own, once new suspects have come during a reading.

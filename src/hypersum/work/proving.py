@@ -8,7 +8,7 @@ import asyncio
 from bisect import bisect_left
 from collections import Counter, defaultdict, deque
 from collections.abc import AsyncIterator, Iterable, Sequence
-from itertools import chain
+from itertools import chain, islice
 
 import numpy as np
 from msgspec.structs import replace
@@ -17,7 +17,7 @@ from hypersum.capture import holes
 from hypersum.capture.census import HourCount
 from hypersum.capture.holes import Holes
 from hypersum.capture.prints import MOST_PRINTS, Prints
-from hypersum.capture.sample import MARK, US, Query, Ranges, Sample, packed_marks, read_marks
+from hypersum.capture.sample import MARK, US, Query, Ranges, Ranks, Sample, packed_marks, read_marks
 from hypersum.capture.window import MARK_FIELDS
 from hypersum.errors import CopiedAppend, Copy, NotFound, Refused
 from hypersum.plan.offers import REPLACE, SEPARATE
@@ -40,6 +40,8 @@ from hypersum.work.pieces import Pieces
 from hypersum.work.site import all_of
 
 AT_ONCE, MARKS_AT_ONCE = 16, 256  # Pieces that are read side by side, for prints and for marks.
+WANTED_AT_ONCE = 100  # More files than a page has room for.
+MOST_RANKS = 2**18  # That an offer brings, which is a MiB.
 _Job = tuple[Portion, int, Query]  # With the index of a piece.
 
 
@@ -52,6 +54,7 @@ class Inquiry:
     def __init__(self, pieces: Pieces, *, insists: bool = False) -> None:
         self._pieces, self._insists, self._known = pieces, insists, Findings()
         self.source_taps: tuple[str, ...] = ()  # Those that have its packets, once it is proved a copy.
+        self._seekings = 0  # Readings of the upload for suspects.
         self._begin()
 
     def _begin(self) -> None:
@@ -59,12 +62,13 @@ class Inquiry:
         self._holders, self._suspects = list[Holder](), list[Suspect]()
         self._marked = set[Suspect]()  # The upload has their marks.
         self._wanted, self._unmerged = deque[Place](), set[object]()
+        self._tests = list[MergeTest]()  # They wait for those of the other wanted files.
 
     async def answer(self, segment: Segment, page: Suspicion) -> Findings:
         """Return what is to be offered with it next. Raises Refused if the upload is a copy or a merge."""
         if page.is_first:
             self._begin()
-        asked, lost_days = self._known.wanted, self._known.progress.lost_days
+        lost_days = self._known.progress.lost_days
         self._known = replace(self._known, progress=page.progress)
         self._suspects += page.suspects
         if page.progress.gathered is None or page.progress.lost_days != lost_days:
@@ -78,9 +82,7 @@ class Inquiry:
                 self._gather_afresh()
             elif page.is_last:
                 await self._require_no_copy(reader, page)
-                if asked and not page.is_first:
-                    await self._require_no_merge(reader, page.merges)
-                    self._wanted.popleft()
+                await self._require_no_merge(reader, page)
                 await self._seek_suspects(reader)
                 is_open = bool(self._wanted)
         except _Gone as gone:
@@ -89,7 +91,11 @@ class Inquiry:
             self._known = replace(self._known, gone=self._known.gone | reader.gone)
             if self._copy:
                 self._gather_afresh()
-        self._known = replace(self._known, is_open=is_open, wanted=self._wanted[0] if self._wanted else None)
+            self._wanted += dict.fromkeys(one.suspect.place for one in self._tests)
+            self._tests = []
+        # One merge is proof enough, so the first file is sent for by itself.
+        wanted = tuple(islice(self._wanted, WANTED_AT_ONCE if self._unmerged else 1))
+        self._known = replace(self._known, is_open=is_open, wanted=wanted)
         return self._known
 
     def _gather_afresh(self) -> None:
@@ -125,18 +131,29 @@ class Inquiry:
         self._copy = None
 
     async def _seek_suspects(self, reader: "_Reader") -> None:
+        self._seekings += bool(self._suspects)
+        if self._seekings > 1 and not self._known.ranks.below:  # Otherwise more may come during each reading.
+            self._known = replace(self._known, ranks=await reader.own_ranks())
         marked = await reader.with_marks_in_upload(self._suspects)
         self._marked.update(marked)
         self._wanted += dict.fromkeys(one.place for one in marked)
         self._suspects = []
 
-    async def _require_no_merge(self, reader: "_Reader", tests: Iterable[MergeTest]) -> None:
-        """One merge is proof enough, so the files are sent for one at a time."""
-        for test in (one for one in tests if (one.name, one.reached_us) not in self._unmerged):
-            if test.suspect in self._marked or await reader.with_marks_in_upload([test.suspect]):
-                if not test.portions or await reader.is_merge(test):
-                    raise _merge_refusal(test)
-                self._unmerged.add((test.name, test.reached_us))
+    async def _require_no_merge(self, reader: "_Reader", page: Suspicion) -> None:
+        self._tests += page.merges
+        for _ in range(page.served):
+            self._wanted.popleft()
+        if self._wanted and self._unmerged:
+            return
+        tests = {(one.name, one.reached_us): one for one in self._tests}
+        new = [one for name, one in tests.items() if name not in self._unmerged]
+        self._marked.update(
+            await reader.with_marks_in_upload([one.suspect for one in new if one.suspect not in self._marked])
+        )
+        if merge := await reader.first_merge([one for one in new if one.suspect in self._marked]):
+            raise _merge_refusal(merge)
+        self._unmerged.update(tests)
+        self._tests = []
 
 
 def _merge_refusal(test: MergeTest) -> Refused:
@@ -240,7 +257,51 @@ class _Reader:
                 marked += [one] * all(found[record] >= count for record, count in sought.items())
         return marked
 
-    async def is_merge(self, test: MergeTest) -> bool:
+    async def own_ranks(self) -> Ranks:
+        below = min(2**32, 2**32 * MOST_RANKS // (self.own.end - self.own.first))
+        query = Query(((0, holes.NO_END),), ranks_below=below)
+        jobs = [(own, index, query) async for own, index, _ in _pieces_of([self.own_from(0)])]
+        found = [
+            data
+            for at in range(0, len(jobs), MARKS_AT_ONCE)
+            for data in await self._ask(jobs[at : at + MARKS_AT_ONCE])
+        ]
+        ranks = await asyncio.to_thread(np.unique, np.frombuffer(b"".join(found), np.uint32))
+        below = below if len(ranks) <= MOST_RANKS else int(ranks[MOST_RANKS])
+        return Ranks(below, ranks[:MOST_RANKS].tobytes())
+
+    async def first_merge(self, tests: Sequence[MergeTest]) -> MergeTest | None:
+        """Those of files that lie together share one reading of the upload, which clears nearly all."""
+        alone = [one for one in tests if one.reached_us or not one.portions]
+        whole = [one for one in tests if one.portions and not one.reached_us]
+        waiting = [sorted(whole, key=lambda one: one.hours[0].first_s)]
+        while waiting:
+            some = waiting.pop()
+            if len(some) > 1:
+                if (uncleared := await self._uncleared(some)) is None:
+                    waiting += some[len(some) // 2 :], some[: len(some) // 2]
+                    continue
+                some = uncleared
+            for test in some:
+                if await self._is_merge(test):
+                    return test
+        for test in alone:
+            if not test.portions or await self._is_merge(test):
+                return test
+        return None
+
+    async def _uncleared(self, tests: Sequence[MergeTest]) -> list[MergeTest] | None:
+        """Return those of whose records it lacks none, or None if they are too many to compare at once."""
+        hours = [hour async for one in paced(tests) for hour in one.hours]
+        if 2 * sum(hour.packets for hour in hours) > MOST_PRINTS:
+            return None
+        portions = [self.own_from(0), *(portion for one in tests for portion in one.portions)]
+        if (found := await self._prints(portions, _times_of(hours))) is None:
+            return None
+        each = iter(await asyncio.to_thread(_have_all, found[0], found[1:]))
+        return [one for one in tests if all([*islice(each, len(one.portions))])]
+
+    async def _is_merge(self, test: MergeTest) -> bool:
         """Whether the upload has some of the file's records, and lacks none that it must have."""
         searched, reached = self.own_from(test.suspect.first), test.reached_us
         until_us = reached[0] if reached else None
@@ -263,8 +324,7 @@ class _Reader:
         whatever reason, can only let the upload count. With `until_us`, the later ones are left out.
         """
         unpaired, sharing = sum(hour.packets for hour in hours), set[int]()
-        every = holes.joined((h.first_s * US, (h.last_s + 1) * US) for h in hours)
-        every = holes.within(every, 0, holes.NO_END if until_us is None else until_us)
+        every = holes.within(_times_of(hours), 0, holes.NO_END if until_us is None else until_us)
         waiting = [(every, unpaired, inner, outer)] if every else []
         while waiting:
             times, likely, *both = waiting.pop()
@@ -337,6 +397,15 @@ def _holders(ours: Prints, theirs: Sequence[Prints]) -> set[int]:
     return {
         at for at, its in enumerate(theirs) if (own.take(np.searchsorted(own, its), mode="clip") == its).any()
     }
+
+
+def _times_of(hours: Iterable[HourCount]) -> Holes:
+    return holes.joined((hour.first_s * US, (hour.last_s + 1) * US) for hour in hours)
+
+
+def _have_all(ours: Prints, theirs: Sequence[Prints]) -> list[bool]:
+    own = np.sort(ours)
+    return [bool((own.searchsorted(its, "right") > own.searchsorted(its)).all()) for its in theirs]
 
 
 def _have_any(ours: Prints, theirs: Sequence[Prints]) -> bool:
