@@ -68,7 +68,7 @@ def test_taps_are_compared_hour_by_hour(found):
 
 def test_a_visitor_is_neither_the_caller_nor_the_start_of_a_flood_of_datagrams(found):
     assert (found[LOGIN].caller, found[LOGIN].start[11:16]) == (None, "07:20")
-    assert "all its packets of hour 7 with port 123 came from 6,000 sources" in found[LOGIN].why
+    assert "all its packets of hour 7 on udp/123 came from 6,000 sources" in found[LOGIN].why
 
 
 def test_a_flood_that_grows_starts_in_its_first_hour(found):

@@ -26,15 +26,20 @@ def network(ports=(123,), seconds=120):
 @pytest.mark.parametrize("seconds", [120, HOUR])
 def test_a_flood_of_one_port_has_only_its_own_sources_and_bytes(seconds, tmp_path):
     (flood,) = news(open_source(network(seconds=seconds).publish(tmp_path)), site=HOME)
-    assert "all its packets of hour 9 with port 123 came from 300 sources" in flood.why
+    assert "all its packets of hour 9 on udp/123 came from 300 sources" in flood.why
     assert (flood.received_bytes, flood.sent_bytes, flood.services) == (9000 * 60, 0, ["udp/123"])
     assert flood.start == f"{DAYS[-1]}T09:00:00Z"
 
 
 def test_a_flood_of_two_ports_loses_neither(tmp_path):
     (flood,) = news(open_source(network((123, 123, 53)).publish(tmp_path)), site=HOME)
-    assert "all its packets of hour 9 came from 700 sources" in flood.why
-    assert flood.received_bytes > 9000 * 60 and {"udp/123", "udp/53"} <= {*flood.services}
+    assert "all its packets of hour 9 on udp/53 and udp/123 came from 300 sources" in flood.why
+    assert (flood.received_bytes, flood.services) == (9000 * 60, ["udp/123", "udp/53"])
+
+
+def test_one_of_many_ports_says_that_it_has_all_the_hours_packets(tmp_path):
+    (flood,) = news(open_source(network(range(2000, 2100)).publish(tmp_path)), site=HOME)
+    assert "all its packets of hour 9 came from 700 sources" in flood.why and flood.received_bytes > 9000 * 60
 
 
 @pytest.mark.parametrize("days", [DAYS[-1:], DAYS[-2:-1], DAYS[-2:]], ids=["hunted", "earlier", "both"])

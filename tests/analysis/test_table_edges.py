@@ -189,3 +189,12 @@ def test_a_ranking_holds_little_more_than_the_rows_that_it_lists(protocols, top,
     monkeypatch.setattr(table, "rows", in_small_chunks)
     monkeypatch.setattr(breakdown, "MAX_ROWS", 3 * top)
     assert listed(top) == (count, whole[:top])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="R1306: a row is named by its lower port")
+def test_a_list_names_a_connection_by_the_port_that_its_handshake_shows():
+    call = fact(1, "10.0.0.1", "10.0.0.2", opens=1)._replace(ports=(-1, 50051))
+    view = opened(Tables().add([call, call._replace(ports=(40000, 50051), packets=9, opens=0)]))
+    found = breakdown.Breakdown(view, ["service"], Conditions(), "packets", None)
+    rows = [(row["service"], row["packets"]) for some in found.batches() for row in as_rows(some)]
+    assert rows == [("tcp/50051", 10)]

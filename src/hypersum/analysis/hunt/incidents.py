@@ -16,7 +16,6 @@ from hypersum.analysis.hunt.measures import UNITS, Measure
 from hypersum.analysis.hunt.traffic import MAX_SUSPECTS, Describe, Suspect, Way, summed
 from hypersum.analysis.shared.addresses import Addresses, Words
 from hypersum.analysis.shared.notation import prefix_range
-from hypersum.analysis.shared.services import port_of
 from hypersum.analysis.shared.threads import each
 from hypersum.forks import cached
 from hypersum.matrix.keys import Section
@@ -83,8 +82,8 @@ class Incident:
     kind: Kind
     event: Event
     traffic: Traffic
-    port: int | None = None  # Of a flood that has just one,
-    part: Traffic | None = None  # and the traffic with that.
+    services: tuple[int, ...] = ()  # Of a flood that has only a few of its victim's,
+    part: Traffic | None = None  # and their traffic.
 
     @property
     def victim(self) -> bytes:
@@ -316,15 +315,14 @@ def kind_of(event: Event, traffic: Traffic) -> Kind | None:
     return "flood" if is_unasked and hourly >= FLOOD_PACKETS else "transfer"
 
 
-def port_of_flood(flood: Incident, before: Way) -> int | None:
-    """Return the port of the one service that has all its rise, given what those hours got `before`."""
+def services_of_flood(flood: Incident, before: Way) -> tuple[int, ...]:
+    """Return the few services that have all its rise, given what came `before`, if there are others."""
     now, old = (summed(way.requests, way.replies) for way in (flood.traffic.received, before))
     usual = dict(old.tolist())
     risen = {service: own for service, own in now.tolist() if own >= RISE * usual.get(service, 0)}
-    service = max(risen, key=risen.__getitem__, default=0)
     rise = max(sum(risen.values()), flood.event.value - flood.event.usual, flood.traffic.burst)
-    is_all = port_of(service) >= 0 and risen[service] >= (1 - SERVICE_SHARE) * rise and len(now) > 1
-    return port_of(service) if is_all else None
+    main = {service: own for service, own in risen.items() if own >= SERVICE_SHARE * rise}
+    return tuple(main) if sum(main.values()) >= (1 - SERVICE_SHARE) * rise and len(main) < len(now) else ()
 
 
 def _may_be_bulk(way: Way) -> bool:

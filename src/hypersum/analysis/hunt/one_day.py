@@ -19,7 +19,7 @@ from hypersum.analysis.hunt.incidents import (
     is_plain_flood,
     kind_of,
     one_each,
-    port_of_flood,
+    services_of_flood,
     suspect_of,
     traffic_of,
     without_answers,
@@ -243,20 +243,24 @@ class Hunt:
         ]
 
     def _with_own_traffic(self, found: Sequence[Incident]) -> list[Incident]:
-        """Give each flood that is of one port those packets alone, without its victim's other traffic."""
+        """Give each flood of a few services those packets alone, without its victim's other traffic."""
         floods = [one for one in found if one.kind == "flood" and one.event.measure.is_received]
         floods = [one for one in floods if self.day.has_table and len(one.traffic.services) > 1]
         suspects, inside = [suspect_of(one.event) for one in floods], self.site.inside
         eve = next((old for old in self.earlier if old.has_table), None)
         before = traffic_of(eve, suspects, inside) if eve else [Traffic(Way(), Way(), Way())] * len(floods)
-        ports = {id(one): port_of_flood(one, old.received) for one, old in zip(floods, before, strict=True)}
         narrower = {
-            id(one): structs.replace(own, port=port)
-            for one, own in zip(floods, suspects, strict=True)
-            if (port := ports[id(one)]) is not None
+            id(one): structs.replace(own, services=services)
+            for one, own, old in zip(floods, suspects, before, strict=True)
+            if (services := services_of_flood(one, old.received))
         }
         parts = dict(zip(narrower, traffic_of(self.day, [*narrower.values()], inside), strict=True))
-        return [replace(one, port=ports.get(id(one)), part=parts.get(id(one))) for one in found]
+        return [
+            replace(one, services=narrower[id(one)].services, part=parts[id(one)])
+            if id(one) in parts
+            else one
+            for one in found
+        ]
 
     def _without_hidden(self, events: Sequence[Event], quiet: Sequence[Finding]) -> list[Event]:
         """Drop the silences of the hosts whose taps were quiet, going by the last day before each."""

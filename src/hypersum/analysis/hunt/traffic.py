@@ -12,8 +12,10 @@ from msgspec import Meta, Struct, field
 from hypersum.analysis.hunt.calls import as_rows, in_two_words
 from hypersum.analysis.jobs.reductions import Reduction
 from hypersum.analysis.shared.addresses import Addresses, Words
+from hypersum.analysis.shared.rows import taken
 from hypersum.matrix.cells import Cells, count_keys
 from hypersum.matrix.keys import LAST, Section
+from hypersum.matrix.services import PORT_BITS
 from hypersum.matrix.table import MAX_TAP, NONE, Fields, column_of
 from hypersum.native import _loops
 from hypersum.periods import HOURS
@@ -34,6 +36,7 @@ class Suspect(Struct, frozen=True, array_like=True):
         None  # Only the packets with this port at either end.
     )
     side: bool | None = None  # Only those with inside peers, or with outside ones.
+    services: Annotated[tuple[int, ...], Meta(max_length=16)] = ()  # Only these, by their lower ports.
 
 
 def no_uses() -> Words:
@@ -118,6 +121,9 @@ class Describe(Reduction[dict[int, Way]], frozen=True):
 
 def _of_rows(cells: Cells, suspect: Suspect, inside: Words, taps: Words) -> Way:
     """`taps` is room for each tap's packets, its bytes and whether it repeats. It is left clear."""
+    if suspect.services:
+        own = Fields(cells)
+        cells = taken(cells, np.isin(own.protocol + 1 << PORT_BITS | own.lower_port + 1, suspect.services))
     sums, uses = np.zeros(_SUMS, np.uint64), np.empty((len(cells), 2), np.uint64)
     hours = sum(1 << hour for hour in HOURS if hour in suspect.hours)
     port, side = (NONE if own is None else own for own in (suspect.port, suspect.side))

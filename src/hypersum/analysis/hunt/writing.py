@@ -93,7 +93,7 @@ class Writer:
         finding = self.described(
             finding, traffic, is_received=is_turned or event.measure.is_received, event=event
         )
-        if incident.part:  # Minutes have no ports, so its start and its rate go by all.
+        if incident.part:  # Minutes have no services, so its start and its rate go by all.
             own = self.described(replace(finding, why=why), incident.part, is_received=True, event=event)
             finding = replace(own, start=finding.start, rate=finding.rate if finding.start else own.rate)
         if not event.is_news:
@@ -154,7 +154,7 @@ class Writer:
         if measure.is_received:
             whose = "their" if event.bits and not measure.is_of_subnet else "its"
             sources = counted((incident.part or traffic).received.links, "links" if event.bits else "sources")
-            which = "" if incident.port is None else f" with port {incident.port}"
+            which = f" on {' and '.join(map(service_text, incident.services))}" * bool(incident.services)
             why += f"; all {whose} packets of {hours}{which} came from {sources}"
             if received.blind and sent.packets > received.packets:  # Uploads to them would look the same.
                 why += f", and it sent {sent.packets:,}"
