@@ -10,15 +10,25 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from hypersum.control.audit.compare import Audit
 from hypersum.control.state import events
 from hypersum.errors import Corrupt, DiskFull, HypersumError, Unavailable
 from hypersum.node.captures import Captures
+from hypersum.node.storage import Storage
 from hypersum.protocol import api
 from hypersum.protocol.repairs import Repair, Want
 from hypersum.server.node import Node
 from hypersum.store.blobs import Blobs
 from hypersum.work.gathering import recounts_of
-from tests.placement.disks import at_risk, kept_captures, promised, until, until_exact, until_safe
+from tests.placement.disks import (
+    at_risk,
+    kept_captures,
+    promised,
+    sound_copies,
+    until,
+    until_exact,
+    until_safe,
+)
 from tests.placement.site import STRIPED, capture, day_after, run
 from tests.support.placement.bad_disks import unlistable
 from tests.support.placement.room import expired, fill_evenly, fill_to, leave_spare, stocked
@@ -155,56 +165,63 @@ def test_captures_stay_while_no_disk_has_room_for_one_blob_of_their_matrix(tmp_p
     run(scenario, tmp_path, keep_snapshots_s=1)
 
 
-def test_room_is_made_though_a_swap_of_slots_has_stalled_half_way(tmp_path):
-    async def scenario(site):
-        machines = await stocked(site, "aaaaaa", range(-4, 0), [STRIPED * 3])
+async def stall_a_swap(site, shares):
+    """Swap the slots of nodes 4 and 5, and fill the disks to these shares when only 4 has its new shards."""
+    term = (await site.coordinator()).host.node.election.coordinator.term
+    groups, swap = dict(term.state.groups), {"4": "5", "5": "4"}
+    swapped = {n: replace(g, nodes=tuple(swap.get(x, x) for x in g.nodes)) for n, g in groups.items()}
+    with patch.object(site.machines[5].host.node.repairer, "_provide", side_effect=DiskFull("not yet")):
+        term.handle(events.SlotsPlanned(swapped, groups, "to even out disks"))
         await asyncio.sleep(60)
-        term = (await site.coordinator()).host.node.election.coordinator.term
-        groups, swap = dict(term.state.groups), {"4": "5", "5": "4"}
-        swapped = {n: replace(g, nodes=tuple(swap.get(x, x) for x in g.nodes)) for n, g in groups.items()}
-        with patch.object(machines[5].host.node.repairer, "_provide", side_effect=DiskFull("not yet")):
-            term.handle(events.SlotsPlanned(swapped, groups, "to even out disks"))
-            await asyncio.sleep(60)
-            # Uploads need a third node with room, and node 5 only seems about to delete half its shards.
-            for machine in machines:
-                fill_to(0.78 if machine.id in "01" else 0.86, [machine])
-            await asyncio.sleep(3)
+        assert second_copies(site)
+        for machine, share in zip(site.machines, shares, strict=True):
+            fill_to(share, [machine])
+        await asyncio.sleep(3)
+    return term
+
+
+def second_copies(site):
+    return [blob for blob, on in sound_copies(site.running).items() if ".stripe" in blob and len(on) > 1]
+
+
+async def crowded_by_a_stalled_swap(site):
+    """Uploads need a third node with room, and node 5 only seems about to delete half its shards."""
+    await stocked(site, "aaaaaa", range(-4, 0), [STRIPED * 3])
+    await asyncio.sleep(60)
+    await stall_a_swap(site, [0.78, 0.78, 0.86, 0.86, 0.86, 0.86])
+
+
+def test_room_is_made_though_a_swap_of_slots_has_stalled_half_way(tmp_path):
+    """Second copies that can never go are no garbage to wait for. So here none is given back."""
+
+    async def scenario(site):
+        await crowded_by_a_stalled_swap(site)
         await asyncio.sleep(120)
         assert day_after(-4) in (gone := await expired(site)) and day_after(-1) not in gone
         await site.send(capture(day_after(0), 0))
         await until_safe(site)
 
-    run(scenario, tmp_path)
+    with patch.object(Audit, "_futile", lambda *_: set()):
+        run(scenario, tmp_path)
 
 
-@pytest.mark.parametrize(
-    "is_undone",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="C180: none is undone")
-        ),
-    ],
-)
-def test_a_stalled_swap_gives_its_second_copies_back_before_a_capture_goes(tmp_path, is_undone):
+def test_a_stalled_swap_gives_its_second_copies_back_before_a_capture_goes(tmp_path):
     async def scenario(site):
-        machines = await stocked(site, "aaaaaa", range(-4, 0), [STRIPED * 3])
-        await asyncio.sleep(60)
-        term = (await site.coordinator()).host.node.election.coordinator.term
-        groups, swap = dict(term.state.groups), {"4": "5", "5": "4"}
-        swapped = {n: replace(g, nodes=tuple(swap.get(x, x) for x in g.nodes)) for n, g in groups.items()}
-        with patch.object(machines[5].host.node.repairer, "_provide", side_effect=DiskFull("not yet")):
-            term.handle(events.SlotsPlanned(swapped, groups, "to even out disks"))
-            await asyncio.sleep(60)
-            for machine in machines:  # Node 4 would be the third with room.
-                fill_to(0.78 if machine.id in "01" else 0.86, [machine])
-            if is_undone:
-                now = dict(term.state.groups)
-                back = {name: replace(now[name], nodes=group.nodes) for name, group in groups.items()}
-                term.handle(events.SlotsPlanned(back, now, "to give room back"))
-            await asyncio.sleep(3)
-        await asyncio.sleep(120)
-        assert not await expired(site)
+        await crowded_by_a_stalled_swap(site)
+        things = [thing for thing in await promised(site) if "journal" not in thing[0][0]]
+        for _ in range(120):
+            await asyncio.sleep(1)
+            assert not at_risk(things, site.running)
+        assert not await expired(site) and not second_copies(site)
+        with patch.object(Storage, "fetch") as fetch:
+            await asyncio.sleep(30)
+        assert not fetch.called  # No copy comes and goes at the edge of the room.
+        while not (gone := await expired(site)):
+            await site.fill([-1], [STRIPED])
+        assert day_after(-4) in gone and day_after(-1) not in gone
+        for machine in site.machines:
+            machine.capacity *= 10
+        await until_exact(site)
 
     run(scenario, tmp_path)
 
@@ -286,15 +303,7 @@ def test_added_nodes_take_their_share_though_a_swap_of_slots_has_stalled(tmp_pat
         machines = await stocked(site, "aaaaaa", range(-20, 0), [STRIPED])
         await asyncio.sleep(60)
         before, things = kept_captures(site), [t for t in await promised(site) if "journal" not in t[0][0]]
-        term = (await site.coordinator()).host.node.election.coordinator.term
-        groups, swap = dict(term.state.groups), {"4": "5", "5": "4"}
-        swapped = {n: replace(g, nodes=tuple(swap.get(x, x) for x in g.nodes)) for n, g in groups.items()}
-        with patch.object(machines[5].host.node.repairer, "_provide", side_effect=DiskFull("not yet")):
-            term.handle(events.SlotsPlanned(swapped, groups, "to even out disks"))
-            await asyncio.sleep(60)
-            for machine in machines:
-                fill_to(0.86 if machine.id in "45" else 0.7, [machine])
-            await asyncio.sleep(3)
+        term = await stall_a_swap(site, [0.7, 0.7, 0.7, 0.7, 0.86, 0.86])
         await asyncio.sleep(30)
         coordinator = await site.coordinator()
         adding = asyncio.create_task(site.add("aa", capacity=machines[0].capacity))

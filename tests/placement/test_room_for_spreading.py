@@ -72,9 +72,7 @@ def test_a_stripes_added_copies_are_all_given_back_before_a_capture_goes_early(t
 
         def noting(janitor, day):
             copies = sound_copies(site.running)
-            # Each added copy is on another machine. Two nodes of one may be in the midst of swapping slots.
-            shards = (nodes for blob, nodes in copies.items() if ".stripe" in blob)
-            shard_copies.update(len({node.runs_on for node in nodes}) for nodes in shards)
+            shard_copies.update(len(nodes) for blob, nodes in copies.items() if ".stripe" in blob)
             expire(janitor, day)
 
         with patch.object(Janitor, "_expire", noting):

@@ -218,7 +218,9 @@ class Auditor:
         kept += [one async for one in paced(self._holdings.kept(None, set(names)), self._rest_s)]
         unlisted |= self._reader.unread_matrices | ({CAPTURES} if self._reader.unread_ledgers else set())
         stocks = await self._survey(nodes if kept or unlisted else (), None)
-        audit = Audit(layout, stocks, failing, self._redundancy.next_matrix(), self._room(names))
+        spare_bytes = {node: state.reports[node].spare_bytes for node in stocks if node in state.reports}
+        next_matrix, room = self._redundancy.next_matrix(), self._room(names)
+        audit = Audit(layout, stocks, failing, next_matrix, room, spare_bytes, self._needs_room())
         blobs = {blob async for one in paced(kept, self._rest_s) for blob in one.blobs}
         async for node in paced(stocks, self._rest_s, 1):
             audit.take_stock(node, blobs)

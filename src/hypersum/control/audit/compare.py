@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import combinations
+from math import inf
 from typing import NamedTuple
 
 from hypersum.control.audit.blob_index import Holding
@@ -73,9 +74,16 @@ class Audit:
         failing: Collection[str],
         next_matrix: str = "",
         room: SpreadingRoom | None = None,
+        spare_bytes: Mapping[str, int] | None = None,
+        needs_room: bool = False,
     ) -> None:
-        """`next_matrix` is as in `Redundancy`. Without `room`, machines are kept apart at any cost."""
+        """`next_matrix` is as in `Redundancy`. Without `room`, machines are kept apart at any cost.
+
+        By each node's `spare_bytes`, no swap of shards is begun that can't end. If the cluster `needs_room`,
+        one that has stalled gives its new copies back.
+        """
         self._next_matrix, self._room = next_matrix, room
+        self._spare_bytes, self._needs_room = spare_bytes or {}, needs_room
         self.troubles: dict[str, Trouble] = defaultdict(Trouble)  # By group.
         self.wants: dict[str, list[Want]] = defaultdict(list)  # By node, as are the removals.
         self.removals: dict[str, list[str]] = defaultdict(list)
@@ -217,19 +225,32 @@ class Audit:
             trouble.orders += 1
             trouble.busy.add(node)
 
+        machines = min(survived_now, survived_at_home)
+        staying, futile = have, set[tuple[int, str]]()
+        if has_enough and sound:
+            staying = [
+                [node for node in nodes if node in home or (index, node) in surplus]
+                for index, (nodes, home) in enumerate(zip(have, homes, strict=True))
+            ]
+            # A node that is being drained may be switched off, so its copies are the first to be done without.
+            in_turn = sorted(surplus, key=lambda copy: self._layout.members[copy[1]].state == "in")
+            self._thin_out(stripe, staying, in_turn, machines)
+            futile = self._futile(stripe, homes, staying) if safe else futile
+        given_back = sorted(copy for copy in futile if self._needs_room and copy not in absent)
+        self._thin_out(stripe, staying, given_back, machines)
         for index, node in absent:
             if node in self._stocks and readable and node not in self._failing:
+                trouble.shift[node] += (size := shard_size(stripe.sizes, index))
+                if (index, node) in futile:
+                    continue
                 order(index, node, urgent=not safe)
-                trouble.inflow[node] += (size := shard_size(stripe.sizes, index))
-                trouble.shift[node] += size
+                trouble.inflow[node] += size
                 # A shard that has no copy is worked out from others, which are fetched for that.
                 trouble.needs[node] = max(trouble.needs[node], size + (not have[index]) * sum(stripe.sizes))
                 trouble.repairs[node] += not safe
             else:
                 trouble.waiting += not safe
-        machines = min(survived_now, survived_at_home)
-        staying = self._staying(stripe, homes, have, surplus, machines) if has_enough and sound else have
-        if spare := [(index, node) for index, node in surplus if node not in staying[index]]:
+        if spare := [(index, node) for index, node in (*surplus, *given_back) if node not in staying[index]]:
             trouble.shedding.update(node for _, node in spare)
             # One shard that has moved is replaced by its new copy alone.
             indexes = [spare[0][0]] if len(surplus) == 1 and not absent else range(len(blobs))
@@ -241,30 +262,42 @@ class Audit:
                 self.removals[node].append(blobs[index])
                 trouble.orders += 1
 
-    def _staying(
-        self,
-        stripe: Stripe,
-        homes: Homes,
-        have: list[list[str]],
-        surplus: Sequence[tuple[int, str]],
-        machines: int,
-    ) -> list[list[str]]:
-        """Return the copies at home, and those of the surplus that it needs while others are absent.
+    def _thin_out(
+        self, stripe: Stripe, staying: list[list[str]], copies: Sequence[tuple[int, str]], machines: int
+    ) -> None:
+        """Take those of these `copies` out that it can do without, and still outlast so many `machines`.
 
-        The rest mustn't wait for the absent ones, which may be waiting for their room.
-        What stays outlasts the loss of so many `machines`.
+        They mustn't wait for the absent ones, which may be waiting for their room.
         """
-        staying = [
-            [node for node in nodes if node in home or (index, node) in surplus]
-            for index, (nodes, home) in enumerate(zip(have, homes, strict=True))
-        ]
-        # A node that is being drained may be switched off, so its copies are the first to be done without.
-        for index, node in sorted(surplus, key=lambda copy: self._layout.members[copy[1]].state == "in"):
+        for index, node in copies:
             staying[index].remove(node)
             is_safe = staying[index] and self._is_safe(stripe, staying)
             if not is_safe or self._survived(stripe, staying) < machines:
                 staying[index].append(node)
-        return staying
+
+    def _futile(self, stripe: Stripe, homes: Homes, staying: list[list[str]]) -> set[tuple[int, str]]:
+        """Return the new copies that can replace no old one, whether or not they have been made.
+
+        Their node must keep another shard, whose own new home lacks room or is in the same position.
+        """
+        members, spare_bytes = self._layout.members, self._spare_bytes
+        moves = [
+            (index, old, new)
+            for index, (nodes, home) in enumerate(zip(staying, homes, strict=True))
+            for old in nodes
+            for new in home
+            if len(home) == 1 and old != new and members[old].state == "in"
+        ]
+        cramped = {
+            (index, new)
+            for index, _, new in moves
+            if new not in staying[index] and spare_bytes.get(new, inf) <= shard_size(stripe.sizes, index)
+        }
+        stalled = set(cramped)
+        for _ in moves if cramped else ():
+            keeping = {old for index, old, new in moves if (index, new) in stalled}
+            stalled |= {(index, new) for index, _, new in moves if new in keeping}
+        return stalled - cramped
 
     def _may_return(self, kept: Holding, homes: Homes, have: list[list[str]]) -> bool:
         """Whether enough of it may be on nodes that are silent, and not yet given up on."""
