@@ -90,6 +90,27 @@ def test_the_rest_start_if_the_first_cannot_elect_a_leader():
     assert set(starters(adverts, STUCK_S + 1)) == {2}
 
 
+@pytest.mark.parametrize("count", [3, 5])
+def test_the_running_member_that_is_least_far_on_is_asked_for_its_place(count):
+    for revisions in itertools.product([5, 7, 9], repeat=count):
+        adverts, runners = waiting(*map(at, revisions)), range(majority(count))
+        for runner in runners:
+            adverts = running(adverts, runner)
+        (last,) = {cold_start(i, adverts, 0).in_its_way for i in range(majority(count), count)}
+        assert revisions[last] == min(revisions[i] for i in runners)
+        adverts[last] = replace(adverts[last], state="waiting", failed=True)
+        (relief,) = starters(adverts)
+        assert relief not in runners and cold_start(last, running(adverts, relief), 0).in_its_way is None
+
+
+def test_no_member_is_asked_for_its_place_by_a_bad_disk_or_while_any_is_absent():
+    remembers = at(9, seen=(9, 9, 8))
+    for adverts in waiting(remembers, at(9), at(7)), waiting(remembers, at(9), EMPTY):
+        assert cold_start(2, running(running(adverts, 0), 1), 1e9).in_its_way is None
+    adverts = running(running(running(waiting(at(9), at(9), at(9), at(9), None), 0), 1), 2)
+    assert cold_start(3, adverts, ABSENT_S).in_its_way is None
+
+
 def branched(revision, *branches):
     return replace(at(revision), partial_starts=len(branches), branches=branches)
 

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import os
 from functools import partial
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -41,20 +43,84 @@ class Links:
             await asyncio.gather(copy(reader, requests, False), copy(answers, writer, True))
 
 
+class BadLink:
+    """The members' traffic, of which none passes between the two that are `apart`."""
+
+    def __init__(self, rig):
+        self.rig, self.apart = rig, set()
+
+    def caller(self, port):
+        rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
+        sockets = {f"socket:[{row[9]}]" for row in rows if row[1].endswith(f":{port:04X}")}
+        members = {group: member for member, group in list(self.rig.pids.items())}
+        for process in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                for link in (
+                    process.glob("fd/*") if (group := os.getpgid(int(process.name))) in members else ()
+                ):
+                    with contextlib.suppress(OSError):
+                        if str(link.readlink()) in sockets:
+                            return members[group]
+        return None
+
+    async def carry(self, member, port, reader, writer):
+        async def copy(source, target):
+            with contextlib.suppress(OSError), contextlib.closing(target):
+                while (data := await source.read(2**16)) and ends != self.apart and None not in ends:
+                    target.write(data)
+
+        with contextlib.suppress(OSError), contextlib.closing(writer):
+            answers, requests = await asyncio.open_connection(BEHIND, port)
+            with contextlib.closing(requests):
+                ends = {member, await asyncio.to_thread(self.caller, writer.get_extra_info("peername")[1])}
+                await asyncio.gather(copy(reader, requests), copy(answers, writer))
+
+
+@contextlib.asynccontextmanager
+async def writing_behind(links, rig):
+    ports = [member.etcd_peer_port for member in rig.config.control]
+    servers = [
+        await asyncio.start_server(partial(links.carry, *pair), HOST, pair[1]) for pair in enumerate(ports)
+    ]
+    moved = f"$(echo $word | sed '/^--listen-peer/s/{HOST}/{BEHIND}/')"
+    rig.wrap_etcd(f'for word; do shift; set -- "$@" "{moved}"; done')
+    rig.start(0, 1, 2)
+    async with contextlib.aclosing(Writer(rig.catalog())) as writer:
+        await writer.check(rig)
+        yield writer
+    for server in servers:
+        server.close()
+
+
+@needs_etcd
+@pytest.mark.slow
+@pytest.mark.parametrize("restarted", ["the leader", "a follower"])
+def test_a_restarted_member_takes_the_place_of_one_that_a_bad_link_cuts_off(tmp_path, restarted):
+    """H703. With a follower, one of the others lacks many commits, and must be the one that gives way."""
+
+    async def scenario(rig):
+        async with writing_behind(link := BadLink(rig), rig) as writer:
+            third = (await rig.leader() + (restarted == "a follower")) % 3
+            link.apart = {0, 1, 2} - {third}
+            await writer.more(40)
+            rig.kill(third)
+            revisions = {member: rig.progress(member).revision for member in link.apart}
+            rig.start(third)
+            await writer.more(20)
+            [gone] = (member for member in range(3) if "gives way to a member that" in rig.log(member))
+            assert revisions[gone] < min(revisions.values()) + 20  # Each record may be a moment behind.
+            link.apart = set()
+            await writer.check(rig)
+
+    with Rig(tmp_path) as rig:
+        asyncio.run(scenario(rig))
+
+
 @needs_etcd
 @pytest.mark.slow
 def test_a_leader_that_cannot_send_large_packets_gives_way(tmp_path):
     async def scenario(rig):
-        links, ports = Links(), [member.etcd_peer_port for member in rig.config.control]
-        servers = [
-            await asyncio.start_server(partial(links.carry, *pair), HOST, pair[1])
-            for pair in enumerate(ports)
-        ]
-        moved = f"$(echo $word | sed '/^--listen-peer/s/{HOST}/{BEHIND}/')"
-        rig.wrap_etcd(f'for word; do shift; set -- "$@" "{moved}"; done')
-        rig.start(0, 1, 2)
-        async with contextlib.aclosing(Writer(rig.catalog())) as writer:
-            await writer.check(rig)
+        async with writing_behind(links := Links(), rig) as writer:
             links.narrow = leader = await rig.leader()
             gateway, large = (
                 Gateway(rig.identity.etcd_context),
@@ -67,8 +133,6 @@ def test_a_leader_that_cannot_send_large_packets_gives_way(tmp_path):
             await writer.check(rig)
             await asyncio.gather(put, return_exceptions=True)
             await gateway.close()
-        for server in servers:
-            server.close()
 
     with Rig(tmp_path) as rig:
         asyncio.run(scenario(rig))

@@ -2,7 +2,8 @@
 
 Raft assumes that a member remembers what it acknowledged, and an old or empty disk doesn't. So only
 a bare majority starts, the members that are furthest on. Each of them must vote, so the best log
-wins. The others then join behind the leader.
+wins. The others then join behind the leader. If a bare majority runs and can't elect one, as over a bad link,
+the member that is least far on gives its place to one that waits.
 
 If some members stay away, a majority goes on without them, but no disk that is empty or known to be
 old counts towards it. An old disk that only absent members and onlookers (`onlooker.py`) could have exposed
@@ -47,12 +48,13 @@ class Advert(Struct, frozen=True):
     state: Literal["busy", "waiting", "running"] = "busy"
     nonce: str = ""  # New for each wait.
     progress: Progress = Progress()
-    failed: bool = False  # etcd couldn't run on this folder.
+    failed: bool = False  # etcd couldn't run on this folder, or has just given way.
     invites: tuple[str, ...] = ()  # From a founder: the nonces of the waits that found with it.
     named: int = 0  # While it runs: how many members its settings name.
     has_workers: bool = False  # One has called since its wait began.
     peer_url: str = ""  # Its own.
     rewriting: bool = False  # Its etcd is shrinking its file, or is about to.
+    in_its_way: int | None = None  # As in `Wait`.
 
 
 class Reminder(Struct, frozen=True):
@@ -73,6 +75,8 @@ class Start(Struct, frozen=True):
 
 class Wait(Struct, frozen=True):
     reason: str
+    # The running member that is least far on. If it finds no new leader, it gives this one its place.
+    in_its_way: int | None = None
 
 
 def majority(members: int) -> int:
@@ -139,7 +143,10 @@ def cold_start(me: int, adverts: Sequence[Advert | None], waited_s: float) -> St
             return Start(partial_starts=last.partial_starts, partners=last.partners, branches=names)
         before = max(advert.progress.partial_starts for advert in founded.values())
         return Start(partial_starts=before + 1, partners=tuple(sorted(sound)), branches=names)
-    return Wait("the control nodes that are further on start first")
+    running = [i for i in holders if holders[i].state == "running"]
+    may_relieve = everyone and me in sound and not mine.failed and len(running) >= needed
+    last = min(running, key=rank) if may_relieve else None
+    return Wait("the control nodes that are further on start first", last)
 
 
 def taking_part(me: int, own: Progress, others: Iterable[Progress]) -> Progress:

@@ -115,6 +115,7 @@ class EtcdMember:
         self._listed_at = 0  # The same.
         self._branches: tuple[str, ...] = ()  # Its folder's, and those that etcd has named since.
         self._failures = 0  # In a row.
+        self._has_given_way = False  # To a member at the gate, which must now start before this one.
         self._backoff_s = 0.0  # Grows with each failure, until etcd is found sound.
 
     def is_slow(self, address: str) -> bool:
@@ -234,9 +235,8 @@ class EtcdMember:
         members, self._at_gate, self._has_workers = self._members, progress, False
         members.moved.clear()
         is_inspected = False
-        waiting = Advert(
-            "waiting", secrets.token_hex(8), progress, self._failures > 0, peer_url=self._peer_url
-        )
+        is_last, self._has_given_way = self._failures > 0 or self._has_given_way, False
+        waiting = Advert("waiting", secrets.token_hex(8), progress, is_last, peer_url=self._peer_url)
         # Each join moves the leadership, so a member that keeps failing would disturb the others.
         join_at = monotonic() + (self._backoff_s if self._failures else 0)
         excused_at, report_at = monotonic(), monotonic() + REPORT_EVERY_S
@@ -252,12 +252,12 @@ class EtcdMember:
             is_early = present < voters and gate.awaits_workers(self._me, adverts)
             if serving or present < gate.majority(voters) or is_early:
                 excused_at = monotonic()
-            reason = "it is about to join the other members"
+            reason, waiting = "it is about to join the other members", replace(waiting, in_its_way=None)
             if not serving:
                 decision = gate.cold_start(self._me, adverts, monotonic() - excused_at)
                 if isinstance(decision, Start):
                     return decision
-                reason = decision.reason
+                reason, waiting = decision.reason, replace(waiting, in_its_way=decision.in_its_way)
                 if not is_inspected and present < voters and gate.passes_for_old(self._me, adverts):
                     is_inspected = True
                     await self._inspect(lock)
@@ -387,6 +387,7 @@ class EtcdMember:
         """Return how etcd failed, or nothing if it should only be started again."""
         members = self._members
         led_at = excused_at = audit_at = room_at = count_at = lead_at = monotonic()
+        has_served = False  # Until then it may only be slow to start.
         while process.poll() is None:
             await asyncio.sleep(WATCH_POLL_S)
             if stalled.done():
@@ -400,6 +401,11 @@ class EtcdMember:
             status = await members.status(members.own_address)
             if not (status and status.leader):
                 self.waiting = True
+                is_asked = any(advert and advert.in_its_way == self._me for advert in adverts)
+                if is_asked and has_served and monotonic() - led_at > GIVE_WAY_S:
+                    log.warning("etcd finds no leader, and gives way to a member that waits: check its links")
+                    self._has_given_way = True
+                    return ""
                 if joins and monotonic() - led_at > GIVE_WAY_S and self._blocks_an_earlier_member():
                     log.info("etcd gives way to another member that is joining")
                     return ""
@@ -415,6 +421,7 @@ class EtcdMember:
                     return "doesn't serve, although other members do"
                 continue
             led_at = excused_at = monotonic()
+            has_served = True
             try:
                 if status.is_learner:
                     await joining.promote(members)
