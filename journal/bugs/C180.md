@@ -9,7 +9,8 @@
   2. `Audit._mend` (`control/audit.py`) adds each copy beyond the number of homes to `Trouble.extra`, even one that `_staying` keeps because the stripe needs it. `RoomMaker._brief_garbage` takes those bytes for garbage, so `would_make_room` holds for ever. In one run, 9 MB on the two nodes were counted so. This sum came with the fix of [C142](C142.md).
 - **Fix:** Surplus copies count as lasting while none can go and no absent copy has room, even with the garbage gone (`are_stalled` in `control/crowding.py`). Room is then made as usual, and the swap goes on in it.
   The tester's script then passed in eight runs of eight. It had failed in one of three just before.
-- **What is left:** The first step. A swap can still stall on nearly full disks until room is made or [nodes are added](C203.md), and `health` gives it a time that is too short. The data has its full redundancy meanwhile.
-- **Cost:** The room that a stalled swap holds can cost published captures, as the manual says of a move that has no room.
-- **Tried since:** Undoing a stalled swap by hand, in a simulation, gave its room back, and no capture went. The balancer doesn't do so, since the table doesn't record a swap's earlier order, and undoing one that is mostly done needs the very room that is lacking. `test_a_stalled_swap_gives_its_second_copies_back_before_a_capture_goes` has both cases, and the second is an expected failure.
-- **Test:** `test_room_is_made_though_a_swap_of_slots_has_stalled_half_way`, in `tests/placement/test_room_for_repairs.py`.
+- **What that left:** The room that a stalled swap held cost published captures. One simulated schedule in nine showed it, in a test of [C801](C801.md).
+- **Second fix:** The audit knows each node's spare room (`Audit._futile`). It orders no shard onto a node that must keep another of that stripe, because that one's new home lacks room. Once the cluster needs room, such copies that exist go again, after the others have been read and if the stripe is as safe without them. The swap goes on when there is room.
+- **Not chosen:** Undoing the swap in the table, which worked by hand. But the table doesn't record a swap's earlier order, and undoing one that is mostly done needs the very room that is lacking. Going by the stripe needs neither.
+- **What is left:** A swap can still wait on nearly full disks until room is made or [nodes are added](C203.md), and `health` gives it a time that is too short. It holds no room that a capture could have, unless its slot has left a node that is being drained.
+- **Tests:** `test_room_is_made_though_a_swap_of_slots_has_stalled_half_way` and `test_a_stalled_swap_gives_its_second_copies_back_before_a_capture_goes`, in `tests/placement/test_room_for_repairs.py`.

@@ -232,7 +232,7 @@ class Audit:
                 [node for node in nodes if node in home or (index, node) in surplus]
                 for index, (nodes, home) in enumerate(zip(have, homes, strict=True))
             ]
-            # A node that is being drained may be switched off, so its copies are the first to be done without.
+            # A node that is being drained may be switched off, so its copies are the first to go.
             in_turn = sorted(surplus, key=lambda copy: self._layout.members[copy[1]].state == "in")
             self._thin_out(stripe, staying, in_turn, machines)
             futile = self._futile(stripe, homes, staying) if safe else futile
