@@ -145,8 +145,8 @@ def cold_start(me: int, adverts: Sequence[Advert | None], waited_s: float) -> St
         return Start(partial_starts=before + 1, partners=tuple(sorted(sound)), branches=names)
     running = [i for i in holders if holders[i].state == "running"]
     may_relieve = everyone and me in sound and not mine.failed and len(running) >= needed
-    last = min(running, key=rank) if may_relieve else None
-    return Wait("the control nodes that are further on start first", last)
+    least = min(running, key=rank) if may_relieve else None
+    return Wait("the control nodes that are further on start first", least)
 
 
 def taking_part(me: int, own: Progress, others: Iterable[Progress]) -> Progress:
