@@ -587,6 +587,17 @@ def test_a_followed_file_that_crosses_midnight_may_come_back_whole_after_a_delet
     assert signs_off(tap)
 
 
+def test_so_may_one_whose_appends_parted_at_midnight(tap):
+    tap.remove_sent, tap.now_s = False, start_s(tap.day) + DAY_S + 1300
+    tap.restart()
+    tap.follow(capture := Capture(start_s(tap.day) + DAY_S - 600, 1800, step_s=1), [300, 600, 900, 1800])
+    tap.close()
+    tap.wait(10, steps=10)
+    delete_day(tap)
+    write(tap.folder / "a.pcap", capture.data())
+    assert signs_off(tap)
+
+
 def test_a_whole_file_makes_up_for_itself_though_the_watcher_knew_only_its_early_copy(tap):
     write(tap.folder / "a.pcap", (capture := Capture(tap.noon_s)).data(300))
     tap.wait(10, steps=10)

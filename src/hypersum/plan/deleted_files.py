@@ -18,7 +18,9 @@ def file_key(segment: Segment) -> bytes:
 
 def _longest_of_each(receipts: Sequence[Receipt]) -> Iterable[Segment]:
     """A file is as long as its longest receipt. One too short for a `start` is part of any that it begins."""
-    segments = sorted((one.segment for one in receipts if one.segment.end), key=lambda segment: segment.end)
+    # One with no packet in this day only tells it how the file goes on, and no tap counts that.
+    own = (one.segment for one in receipts if one.segment.end and one.segment.census.hours)
+    segments = sorted(own, key=lambda segment: segment.end)
     by_key = {(segment.tap, segment.key): segment for segment in segments}
     for segment in segments:
         for fact in segment.comparisons:

@@ -287,7 +287,7 @@ class DayIndex:
                 if count := identity_for_barring(offer, words):
                     return Verdict(wants_identity=count)
                 copy, barred = barring(offer, words)
-                require_parent(offer, self._ledgers)
+                require_parent(offer, self._ledgers, self.days)
                 away = self._passed_over(offer, names) | barred
                 if copy and all(name in away or self.day(name).off_site for name in names):
                     raise copy

@@ -192,6 +192,10 @@ def holds(file: File, day: str, now_s: float, *, is_compressing: bool = False) -
         is_past = day < day_at(sent.latest_s) <= day_at(now_s) and sent.read_s >= end_s + LATE_S
         return not (file.is_open and is_past and not may_be_buffered)
     abandoned = file.state is State.REFUSED and not file.is_open
+    if (
+        abandoned and file.span and file.span[1] < start_s(day)
+    ):  # It was acknowledged once, which showed its end.
+        return False
     item = Unfinished(file.path, "", None, file.stamp, file.sight.opening, abandoned)
     return not is_compressing and item.holds(day, now_s)
 
@@ -221,6 +225,8 @@ def _why_unsent(file: File, policy: Policy, now_s: float) -> str:
     if policy.done is not None:
         cause = "is still being written: let it be closed" if file.is_open else "has only just arrived"
         return f"{file.path} {cause}"
+    if file.state is State.REFUSED:
+        return f"{file.path} has been refused"
     # Its writer may have packets in a buffer for as long as it likes, so only an operator can tell.
     if not file.is_open or now_s - file.seen_s < IDLE_S:
         return ""
@@ -251,7 +257,7 @@ def _until_it_is_over(book: Book, facts: Facts, day: str, now_s: float) -> Wait 
     is_quiet = now_s - max(facts.active_s, end_s, *(file.seen_s for file in book.busy.values())) >= IDLE_S
     if not (is_quiet or day < max(reached)):
         is_slow = end_s <= facts.began_s and now_s - facts.active_s >= EXPLAINED_S
-        reason = "it began after that day, and waits for a new packet or for five quiet minutes"
+        reason = "its watcher began after that day, and waits for a new packet or for five quiet minutes"
         return Wait(book.tap, day, reason * is_slow)
     for writer in awaited(book.files.values(), end_s, now_s):
         if not (is_quiet and (now_s >= writer.overdue_s or writer.last_s >= end_s - COVERED_S)):
