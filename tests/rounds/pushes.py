@@ -41,9 +41,8 @@ class Cluster:
 
         heartbeat = SimpleNamespace(bands=[(day_of(0), self.day.starts)], strained=False)
         layout = SimpleNamespace(ring=ring, members={member.id: member for member in ring})
-        follower = SimpleNamespace(
-            me=me, heartbeat=heartbeat, layout=layout, peers=SimpleNamespace(call=call)
-        )
+        layout.member, peers = layout.members.get, SimpleNamespace(call=call, failing_since_s={})
+        follower = SimpleNamespace(me=me, heartbeat=heartbeat, layout=layout, peers=peers)
         follower.down = follower.stands_back = ()
         follower.quiet = follower.slow = follower.asked_last = self.slow
         own = Site(self.day.blobs, me.id)

@@ -72,7 +72,8 @@ async def close(cluster, within_s):
 
 def noting_leaves(fetched):
     async def read(slices, ref, *keys, real=Slices.read):
-        fetched.extend([running_process().name] * ref.blob.startswith("captures/"))
+        is_of_links = ref.blob.startswith("captures/") and ".table-" not in ref.blob  # Only those are pushed.
+        fetched.extend([running_process().name] * is_of_links)
         return await real(slices, ref, *keys)
 
     return patch.object(Slices, "read", read)

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from hypersum.errors import Corrupt, HypersumError, NotFound, Refused
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.matrix.tile import slice_tile
+from hypersum.node.detours import or_round_about
 from hypersum.node.slices import Holders, Slices
 from hypersum.node.storage import Storage
 from hypersum.node.transport import first_answer
@@ -204,10 +205,13 @@ class Pushing:
 
         return [await hold(*pair) for pair in zip(orders, results, strict=True)]
 
-    async def _ask_holder(self, node: str, slices: Sequence[Slice]) -> Found:
+    async def _ask_holder(self, node: str, slices: Sequence[Slice], *, is_last: bool = True) -> Found:
+        """Unless it `is_last`, a twin is quicker to ask than a way round a bad link is to find."""
         if not (member := self._follower.layout.members.get(node)):
             raise NotFound(f"node {self._follower.me.id} hasn't heard of node {node}")
-        found = await self._follower.peers.call(member.endpoint, ReadPushed(tuple(slices), waits=True))
+        follower, call = self._follower, ReadPushed(tuple(slices), waits=True)
+        direct = follower.peers.call(member.endpoint, call)
+        found = await (or_round_about(follower, member, call, direct) if is_last else direct)
         if not all(found):
             raise NotFound(f"node {node} doesn't hold {slices[0][0].blob}")
         return dict(zip(slices, filter(None, found), strict=True))
@@ -261,7 +265,10 @@ class Pushing:
 
         for node, own in pushed.items():
             asked |= dict.fromkeys(own, _started(take(node, own)))
-        firsts = {holders: _started(self._ask_holder(holders[0], own)) for holders, own in held.items()}
+        firsts = {
+            holders: _started(self._ask_holder(holders[0], own, is_last=not holders[1:]))
+            for holders, own in held.items()
+        }
         overdue = _started(_until_overdue(firsts.values()))
         for holders, first in firsts.items():
             own = held[holders]

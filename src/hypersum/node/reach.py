@@ -46,6 +46,13 @@ async def reaches(peers: Peers, endpoint: str, back: str = "") -> bool:
     return False
 
 
+async def way_through(peers: Peers, other: str, endpoint: str) -> str:
+    """Return `other` if it passes a ping on to that node."""
+    if not await reaches(peers, other, endpoint):
+        raise Unavailable(f"no way to {endpoint} leads through {other}")
+    return other
+
+
 class Pings:
     """Tells a busy coordinator from one that is out of reach.
 
@@ -185,14 +192,9 @@ class Way:
             others = [self.via] * bool(self.via) + random.sample(others, min(DETOURS_TRIED, len(others)))
             with suppress(Unavailable):
                 via = await first_answer(
-                    (partial(self._try, one, coordinator) for one in others), PING_EVERY_S
+                    (partial(way_through, self._peers, one, coordinator) for one in others), PING_EVERY_S
                 )
         if coordinator == self._coordinator:
             self.via = via
             self._unanswered_s = inf if is_direct else self._unanswered_s
         await asyncio.sleep(PING_EVERY_S)
-
-    async def _try(self, other: str, coordinator: str) -> str:
-        if not await reaches(self._peers, other, coordinator):
-            raise Unavailable(f"no way to the coordinator leads through {other}")
-        return other

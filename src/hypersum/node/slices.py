@@ -8,12 +8,12 @@ from functools import partial
 from typing import TypeVar
 
 from hypersum.errors import Corrupt, NotFound, Unavailable
+from hypersum.node.detours import or_round_about
 from hypersum.node.storage import Storage
-from hypersum.node.transport import first_answer, peer_route
-from hypersum.plan import records
+from hypersum.node.transport import first_answer
 from hypersum.plan.stored import Ref
-from hypersum.protocol.api import Call, Member
-from hypersum.protocol.messages import PassOn, Read, ReadAll
+from hypersum.protocol.api import Call
+from hypersum.protocol.messages import Read, ReadAll
 from hypersum.work.site import shielded
 
 T = TypeVar("T")
@@ -47,24 +47,9 @@ class Slices:
             return await self._or_relayed(ref, read, self._storage.slice(ref, lo, hi))
 
     async def _or_relayed(self, ref: Ref, call: Call[T], direct: Awaitable[T]) -> T:
-        """A leaf has one holder. If that answers heartbeats but not this node, its relay still reaches it."""
         follower = self._storage.follower
-        try:
-            return await direct
-        except Unavailable:
-            holder = follower.layout.member(ref.holders[0]) if len(ref.holders) == 1 else None
-            if not (holder and (relay := self._relay_of(holder))):
-                raise
-        passed = PassOn(holder.endpoint, peer_route(type(call)), records.encode(call))
-        return records.decode(await follower.peers.call(relay.endpoint, passed), call.reply())
-
-    def _relay_of(self, holder: Member) -> Member | None:
-        follower, layout = self._storage.follower, self._storage.follower.layout
-        if not layout.has_relays or holder.id == follower.me.id or follower.peers.doubts(holder.address):
-            return None
-        passed_over = {holder.id, follower.me.id, *follower.asked_last}
-        mates = (layout.members[node] for node in layout.team_of(holder.id) if node not in passed_over)
-        return next((member for member in mates if not member.control), None)
+        holder = follower.layout.member(ref.holders[0]) if len(ref.holders) == 1 else None
+        return await (or_round_about(follower, holder, call, direct) if holder else direct)
 
     async def _ask_for_all(self, first: Read) -> Found:
         storage, ref = self._storage, first.ref

@@ -2,13 +2,18 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from hypersum.protocol.config import Settings
 from tests.simulation.whole_nodes import Cluster
 
 
-async def started(nodes, files=(), **settings):
+async def started(nodes, files=(), machine_of=lambda _: "", **settings):
     """Its network drops the calls in `dropped`, as a firewall does, and passes the replies to others."""
     cluster = Cluster(list(files), ("abc" * nodes)[:nodes], Settings(**settings))
+    for at, member in enumerate(cluster.members):
+        cluster.members[at] = moved = replace(member, machine=machine_of(at))
+        cluster.disks[moved] = cluster.disks.pop(member)
     cluster.dropped, request = set(), cluster.network.request
 
     def filtered(sender, address, *rest):
