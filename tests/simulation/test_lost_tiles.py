@@ -60,3 +60,17 @@ def test_a_matrix_that_has_been_made_again_is_not_called_lost():
                 await asyncio.sleep(0.1)
 
     simulate(scenario(), 0)
+
+
+def test_a_day_whose_tries_take_turns_at_tiles_and_captures_always_names_the_remedy():
+    async def scenario():
+        cluster, said = await expired(), []
+        cluster.lose_everywhere(".tile")
+        await cluster.send(FILES[1])
+        await cluster.ask(api.Publish(DAY))
+        for _ in range(120):
+            await asyncio.sleep(0.5)
+            said.append("--from" in str(await cluster.ask(api.GetDay(DAY))))
+        assert all(said[said.index(True) :]) and said.index(True) < 20
+
+    simulate(scenario(), 0)

@@ -20,7 +20,6 @@ from hypersum.node.transport import as_error
 from hypersum.plan.bands import MANY_LEAVES
 from hypersum.plan.day import Day
 from hypersum.plan.receipt import Receipt
-from hypersum.plan.schedule import InputLost
 from hypersum.protocol.messages import Hold
 from hypersum.store.index import DayIndex
 from hypersum.store.waiting import wait_at_most
@@ -352,7 +351,8 @@ class Rounds:
                 failure.leaves.on_missed_capture()
             reason, self._failed_s = str(as_error(error)), monotonic()
             # The tries take turns at the tiles and the captures. Only the latter's failure names a remedy.
-            if not (isinstance(error, InputLost) and failure.missing and failure.reason):
+            is_of_tiles = failure.afresh and not isinstance(error, CapturesMissing)
+            if not (is_of_tiles and failure.missing and failure.reason):
                 failure.reason = reason
             failure.tries, failure.absent = failure.tries + 1, absent.union(self._state.down)
             failure.salvage_tries += running.salvage
