@@ -9,6 +9,7 @@ import socket
 import ssl
 import time
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -17,6 +18,7 @@ from hypersum.archive.reading import Archive
 from hypersum.archive.taking_back import take_days_back
 from hypersum.client import health
 from hypersum.client.cluster import Cluster
+from hypersum.client.net.transport import network_errors
 from hypersum.control.state.claims import PROVING
 from hypersum.control.state.machine import LINEAGE
 from hypersum.control.state.tables import token_key
@@ -365,3 +367,24 @@ def test_a_machine_with_the_wrong_files_is_told_what_to_do(tmp_path):
     for host in "../x", "w1.example:7400", "control.hypersum.invalid":
         with pytest.raises(HypersumError, match="give a machine's name"):
             enrolling.enroll(site.folder, [host])
+
+
+def test_a_machine_whose_key_has_expired_is_told_to_enroll_again_and_so_are_its_callers(tmp_path):
+    def identity(enrolled_s, now_s):
+        with patch("time.time", lambda: enrolled_s):
+            shutil.copy(enrolling.enroll(site.folder, ["127.0.0.1"])[0], etc / "machine.pem")
+        with patch("time.time", lambda: now_s):
+            return Identity(site.config, etc, tmp_path / "data", "127.0.0.1")
+
+    site, long_ago_s = Site(tmp_path / "a", CONTROL), time.time() - 11 * 365 * 86400
+    (etc := shutil.copytree(site.folder, tmp_path / "etc")).joinpath("ca.key").unlink()
+    with pytest.raises(HypersumError, match=r"has expired.* cluster enroll 127.0.0.1"):
+        identity(long_ago_s, time.time())
+    running = identity(long_ago_s, long_ago_s)
+    to_server, to_client = ssl.MemoryBIO(), ssl.MemoryBIO()
+    server = running.server_context.wrap_bio(to_server, to_client, server_side=True)
+    client = running.peer_context.wrap_bio(to_client, to_server, server_hostname="127.0.0.1")
+    with pytest.raises(HypersumError, match=r"has expired.* cluster enroll"), network_errors("node"):
+        for end in client, server, client:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                end.do_handshake()

@@ -430,7 +430,10 @@ def _certificates(status: api.ClusterStatus, now_s: float) -> Iterator[Reason]:
     if expiring := [node for node, days in left.items() if days < CERTIFICATE_WARNING_DAYS]:
         days = min(left.values())
         level = Severity.CRITICAL if days < CERTIFICATE_CRITICAL_DAYS else Severity.WARNING
-        yield Reason(level, "certificate", f"as little as {days:.1f} days left on {_some(expiring)}: renew")
+        remedy = "run `cluster enroll` for each machine again, and restart it with its new file"
+        yield Reason(
+            level, "certificate", f"as little as {days:.1f} days left on {_some(expiring)}: {remedy}"
+        )
 
 
 def _keys(status: api.ClusterStatus) -> Iterator[Reason]:

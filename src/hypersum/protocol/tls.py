@@ -104,6 +104,7 @@ class Identity:
                 "is a worker's, and this is now a control machine",
             ),
             (not set(self._also_named) <= set(label.also_named), "lacks a name"),
+            (label.expires_s < time.time(), "has expired, unless this machine's clock is wrong"),
         ):
             if is_wrong:
                 raise HypersumError(f"{path}: {fault}: {remedy}")

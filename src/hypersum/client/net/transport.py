@@ -36,6 +36,9 @@ class Untrusted(HypersumError):
     """A node's certificate has expired, or is another cluster's."""
 
 
+_HAS_EXPIRED = 10  # Among the results of OpenSSL's checks of a certificate.
+
+
 class Failure(msgspec.Struct):
     error: str
     status: int = 400
@@ -47,9 +50,10 @@ def network_errors(address: str) -> Iterator[None]:
     try:
         yield
     except ssl.SSLCertVerificationError as error:
-        raise Untrusted(
-            f"{address}: {error.verify_message}: check that the client file is this cluster's"
-        ) from error
+        advice = "check that the client file is this cluster's"
+        if error.verify_code == _HAS_EXPIRED:
+            advice = "unless this machine's clock is wrong, that one needs `hypersum cluster enroll` again"
+        raise Untrusted(f"{address}: {error.verify_message}: {advice}") from error
     except (OSError, HTTPException) as error:
         raise Unreachable(f"{address}: {getattr(error, 'strerror', None) or error}") from error
 
