@@ -240,3 +240,9 @@ def test_a_link_that_keeps_falling_silent_keeps_its_longest_gaps_of_each_hour():
 def test_losses_that_the_names_of_files_hide(hours, lost):
     files = [busy(n, first * HOUR, end * HOUR) for n, (first, end) in enumerate(hours)]
     assert gaps(files) == [(lost[0] * HOUR, lost[1] * HOUR, 1, 1)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K1044: a quiet link leaves the same files")
+def test_a_lost_file_is_a_gap_though_a_few_of_its_packets_are_in_another():
+    extract = of_seconds("extract", [*range(8 * HOUR, 16 * HOUR, 1200), 16 * HOUR - 1])
+    assert gaps([busy("night", 0, 8 * HOUR), extract, busy("evening", 16 * HOUR, DAY_S)])
