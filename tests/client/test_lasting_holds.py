@@ -11,9 +11,10 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from hypersum.errors import Denied
+from hypersum.errors import Denied, NotFound
 from hypersum.periods import start_s
 from hypersum.tap import ledger, watch
+from hypersum.tap.book import DAYS
 from hypersum.tap.disk import room
 from hypersum.tap.disk.facts import IDLE_S
 from hypersum.tap.sender import Sender
@@ -209,3 +210,33 @@ def test_a_watcher_that_is_locked_out_of_its_ledger_removes_only_from_a_full_dis
         assert tap.names() == ["b.pcap", "first.pcap"][: 2 - is_full]
     tap.wait()
     assert tap.names() == ["b.pcap"]
+
+
+@pytest.mark.parametrize("is_sent_by_then", [False, True])
+def test_a_refused_sign_off_is_tried_again_if_another_watcher_has_met_a_file_meanwhile(
+    tap, tmp_path, is_sent_by_then
+):
+    def refuse_slowly(call, _):
+        del tap.sign_off
+        put(folder / "back.pcap", WHOLE.data(), NOON_S + 60)
+        fellow.scan()
+        while is_sent_by_then and fellow.book("east").busy:
+            tap.now_s += 1
+            fellow.step()
+        raise NotFound("it has been deleted with files that east hasn't sent again")
+
+    def upload(*given, usual=tap.upload, **options):
+        return replace(usual(*given, **options), head="ab" * 16, lives={MONDAY: 5})
+
+    (folder := tmp_path / "other").mkdir()
+    with closing(watch.Watcher(Sender(tap, "east"), [folder], clock=lambda: tap.now_s)) as fellow:
+        fellow.scan()
+        tap.sign_off, tap.upload, fellow._sign_off = refuse_slowly, upload, lambda _: None
+        tap.wait(4 * IDLE_S)
+        assert "sign_off" not in vars(tap) and tap.watcher.book("east").tables[DAYS][MONDAY] == bool(
+            tap.signed
+        )
+        while fellow.book("east").busy:
+            tap.now_s += 1
+            fellow.step()
+        assert signs_off(tap)
