@@ -158,7 +158,10 @@ async def measure(
         step("A day's files are placed and recorded"),
         patch("hypersum.control.rounds.scheduler.GATHER_S", 10**6),
     ):
-        await spread(files, 20, lambda number: fleet.upload(FILE_PACKETS, 24 * number // files, hold_s=2))
+        seconds = 20 * max(1, files / 11520)
+        await spread(
+            files, seconds, lambda number: fleet.upload(FILE_PACKETS, 24 * number // files, hold_s=2)
+        )
     with step("The whole day in one round"):
         await publish()
     with step("Its audits"):

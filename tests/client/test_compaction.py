@@ -12,6 +12,7 @@ from hypersum.analysis.reader.view import View
 from hypersum.analysis.shared.selection import Selection
 from hypersum.client.progress import progress
 from hypersum.deploy import local
+from hypersum.errors import Refused
 from hypersum.plan.compaction import RUN_APPENDS
 from hypersum.plan.receipt import VOID
 from hypersum.protocol import api
@@ -131,3 +132,29 @@ def test_a_catalog_from_before_a_compaction_is_restored_without_doubt(begin, tmp
     go_on(tap, capture, [None])
     assert len(ranges(tap)) <= 4 and not tap.link.call(api.GetDay(tap.day)).doubtful
     assert tap.cells() == capture.cells()
+
+
+def test_two_open_files_with_one_filler_are_both_compacted_and_still_told_apart(begin, monkeypatch):
+    cluster, tap, first = begin(3)
+    second = Capture(tap.noon_s + 3500, len(first.packets), seed=1)
+    second.packets[0], second.keys[0] = first.packets[0], first.keys[0]
+    tap.open("a.pcap")
+    with (tap.folder / "b.pcap").open("wb", buffering=0) as file:
+        for count in COUNTS:
+            file.write(second.data(count)[file.tell() :])
+            go_on(tap, first, [count])
+            if count == COUNTS[49]:
+                wait_for(lambda: tap.link.call(api.GetDay(tap.day)).included == 100, "a snapshot")
+                snapshot, first_page = tap.link.manifest(tap.day, so_far=True), tap.link.receipts(tap.day)
+                monkeypatch.setattr(tap.link, "part", cache(tap.link.part))
+                pinned = Receipts(tap.link, snapshot)
+        wait_for_deletion(cluster, tap, 6)
+    assert tap.link._more_receipts(tap.day, first_page) == tap.link.receipts(tap.day)
+    for append in pinned.included[20:24]:
+        found = pinned.use_or_compacted(append, lambda one: tap.link.capture(one).read() and one)
+        assert found.compacts_from and found.name == append.name
+    with pytest.raises(Refused, match="is a copy"):
+        tap.link.upload("east", "both", first.form(sorted(first.packets[300:600] + second.packets[300:600])))
+    assert tap.cells() == first.cells(COUNTS[-1]) + second.cells(COUNTS[-1])
+    tap.link.rebuild(tap.day)
+    assert cells_of(tap.store, tap.day) == first.cells(COUNTS[-1]) + second.cells(COUNTS[-1])

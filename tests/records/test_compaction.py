@@ -19,7 +19,7 @@ from tests.support.records.chains import PACKETS, chain_of
 async def compact(world):
     """Compact the first run, and return the day's receipts."""
     ledger = await world.index.ledger(DAYS[0])
-    run, _ = next(runs(ledger, ledger.receipts[-1].segment.head, world.index.day(DAYS[0]), ()))
+    run, _ = next(runs(ledger, ledger.receipts[-1].segment.chain, world.index.day(DAYS[0]), ()))
     first, last = ledger.receipts[run[0]].segment, ledger.receipts[run[-1]].segment
     for _ in range(20):  # A round that starts afresh lists no compaction.
         world.stored[0][first.head] = run, world.pieces.segment(PACKETS[: last.end], [], parent=first.parent)

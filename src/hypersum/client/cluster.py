@@ -106,7 +106,7 @@ class Cluster(Reader):
             for listed in page:
                 # Appends of the pages before may have been compacted into it since.
                 for at in range((listed.record.compacts_from or known + 1) - 1, known):
-                    if receipts[at] is not VOID and receipts[at].segment.head == listed.record.segment.head:
+                    if receipts[at] is not VOID and receipts[at].segment.chain == listed.record.segment.chain:
                         receipts[at] = VOID
                 receipts += [*[VOID] * (listed.number - 1 - len(receipts)), listed.record]
 

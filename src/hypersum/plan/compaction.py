@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
-from hypersum.plan.receipt import VOID, Comparison, Receipt, Segment
+from hypersum.plan.receipt import VOID, Chain, Comparison, Receipt, Segment
 from hypersum.plan.stored import agree, join_hours
 
 RUN_APPENDS, RUN_BYTES = 128, 2**28  # A run that reaches either is full.
@@ -26,15 +26,17 @@ class Compaction(Struct, frozen=True):
     members: tuple[Receipt, ...] = ()  # As they were when it was found to stand for them.
 
 
-def runs(ledger: Ledger, head: bytes, day: Day, skipped: Container[str]) -> Iterator[tuple[list[int], float]]:
+def runs(
+    ledger: Ledger, chain: Chain, day: Day, skipped: Container[str]
+) -> Iterator[tuple[list[int], float]]:
     """Yield the runs of one capture, each with the time from which it is due. `skipped` names uploads."""
     run, size, most = list[int](), 0, RUN_BYTES
-    for index in [*_kin(ledger, head), None]:
+    for index in [*_kin(ledger, chain), None]:
         receipt = VOID if index is None else ledger.receipts[index]
         segment, is_full = receipt.segment, len(run) >= RUN_APPENDS or size >= most
         own_size = segment.stored.size if segment.stored else SMALL_BYTES
         fits = own_size < SMALL_BYTES and _adds_all(receipt) and segment.upload not in skipped
-        fits &= segment.head == head
+        fits &= segment.chain == chain
         if run and (is_full or not fits or not _continues(ledger.receipts[run[-1]], receipt)):
             # If the finished file came too, one receipt already has that key.
             while run and ledger.index_of(_key_of(ledger, run)) is not None:
@@ -50,7 +52,9 @@ def runs(ledger: Ledger, head: bytes, day: Day, skipped: Container[str]) -> Iter
 
 def _full_bytes(first: Segment) -> int:
     """Files that begin together would all fall due together, so each first run has a size of its own."""
-    return RUN_BYTES if first.parent else SMALL_BYTES + (RUN_BYTES - SMALL_BYTES) * sum(first.head[:1]) // 255
+    return (
+        RUN_BYTES if first.parent else SMALL_BYTES + (RUN_BYTES - SMALL_BYTES) * sum(first.start[:1]) // 255
+    )
 
 
 def room_in(ledger: Ledger, run: Sequence[int]) -> int:
@@ -61,9 +65,9 @@ def room_in(ledger: Ledger, run: Sequence[int]) -> int:
     )
 
 
-def _kin(ledger: Ledger, head: bytes) -> list[int]:
-    """Return the indexes of a family, and of the copies with another head that share its packets."""
-    family = ledger.family(head)
+def _kin(ledger: Ledger, chain: Chain) -> list[int]:
+    """Return the indexes of a chain's receipts, and of the others that share its packets."""
+    family = ledger.of_chain(chain)
     if not ledger.shares_any:
         return list(family)
     keys = {key for index in family for key, _ in ledger.shared_with(ledger.receipts[index].segment.key)}
@@ -96,7 +100,7 @@ def is_in_table(day: Day, indexes: Sequence[int]) -> bool:
 
 def _may_replace(ledger: Ledger, day: Day, indexes: Sequence[int], segment: Segment) -> bool:
     """Whether they are consecutive among their kin and in the day's matrices, and the segment is new."""
-    family = [index for index in _kin(ledger, segment.head) if indexes[0] <= index <= indexes[-1]]
+    family = [index for index in _kin(ledger, segment.chain) if indexes[0] <= index <= indexes[-1]]
     if family != list(indexes) or not day.expired <= indexes[0] < indexes[-1] < day.included:
         return False
     return is_in_table(day, indexes) and ledger.index_of(segment.key) is None

@@ -45,7 +45,7 @@ def ends_with(before: dict[bytes, int], name: str, receipts: Iterable[Receipt]) 
     for segment in (one.segment for one in receipts):
         if segment.parent and any(day == eve for day, _ in segment.parent.days):
             ends[segment.start] = max(segment.end, ends.get(segment.start, 0))
-    return ends
+    return dict(sorted(ends.items()))
 
 
 def digest_with(before: int, beginning: str, length: int, times: int = 1) -> int:

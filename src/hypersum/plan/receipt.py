@@ -18,6 +18,8 @@ from hypersum.plan.file_runs import Runs, kept_runs, live_hours, reach_in, real_
 from hypersum.plan.stored import LeafEntry, PackedPieces, Piece, Stored, join_hours, pack, unpack
 from hypersum.plan.strays import Strays, number_of, stray_hours, strays_by_day
 
+Chain = tuple[bytes, bytes]  # A `head` and a `start`.
+
 
 class Comparison(Struct, frozen=True, array_like=True, gc=False):
     """A fact about two contents, which is true for ever."""
@@ -164,6 +166,11 @@ class Segment(Struct, frozen=True, gc=False, omit_defaults=True):
     def start(self) -> bytes:
         """The identity after `SHARED_START` packets, or nothing if it has fewer."""
         return self.parent.start if self.parent else self.census.start
+
+    @property
+    def chain(self) -> Chain:
+        """What all of a followed file's segments have in common. Files with one filler differ in it."""
+        return self.head, self.start
 
     @property
     def id(self) -> str:

@@ -113,10 +113,10 @@ class Inquiry:
         if not (test := self._copy):
             return
         held, crossing, portions = Counter[int](), set[str](), dict[str, Portion]()
-        replaced = dict[object, int]()  # By day and head: later holders stand for the receipts from it on.
+        replaced = dict[object, int]()  # By day and chain: later holders stand for the receipts from it on.
         async for holder in paced(reversed(self._holders)):
             segment, ranges = holder.portion.segment, holder.portion.ranges
-            if holder.number >= replaced.get(family := (*ranges, segment.head), holes.NO_END):
+            if holder.number >= replaced.get(family := (*ranges, segment.chain), holes.NO_END):
                 continue
             replaced[family] = holder.compacts_from or holder.number
             held.update({hour.epoch_hour: hour.packets for hour in segment.census.hours})

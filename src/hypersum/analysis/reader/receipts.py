@@ -72,7 +72,7 @@ class Receipts:
                 receipt = current
 
     def _why_unlisted(self, receipt: Receipt) -> str:
-        if any(other.compacts_from and other.segment.head == receipt.segment.head for other in self._now):
+        if any(other.compacts_from and other.segment.chain == receipt.segment.chain for other in self._now):
             return "its appends have since been compacted: read the newest snapshot"
         return f"{self._day} has since been deleted"
 
@@ -81,11 +81,14 @@ class Receipts:
         try:
             return self.use(receipt, action)
         except NotKept:
-            # A run holds every receipt between its numbers that has its first packet. Other files may too.
+            # A run holds every receipt between its numbers that begins as it does. Forks of it may too.
             own, number = receipt.segment, self._numbers[receipt.segment.key]
             for other in self._now[number - 1 :]:
                 whole = other.segment
-                is_run = 0 < other.compacts_from <= number and (other.tap, whole.head) == (own.tap, own.head)
+                is_run = 0 < other.compacts_from <= number and (other.tap, whole.chain) == (
+                    own.tap,
+                    own.chain,
+                )
                 if is_run and whole.key != own.key and whole.first <= own.first and own.end <= whole.end:
                     return self.use(other, action)
             raise

@@ -19,7 +19,7 @@ from hypersum.plan import compaction as planning
 from hypersum.plan.compaction import Compaction, compaction, is_in_table, renewed, room_in, runs
 from hypersum.plan.day import Day
 from hypersum.plan.ledger import Ledger
-from hypersum.plan.receipt import Segment
+from hypersum.plan.receipt import Chain, Segment
 from hypersum.plan.stored import Stripe
 from hypersum.protocol.api import Member
 from hypersum.protocol.messages import Boots, Compact
@@ -62,9 +62,9 @@ class _Look(NamedTuple):
     ended_s: float  # When the first falls due of the runs before that one.
 
 
-def _holds(look: _Look, day: Day, ledger: Ledger, head: bytes, now_s: float) -> bool:
+def _holds(look: _Look, day: Day, ledger: Ledger, chain: Chain, now_s: float) -> bool:
     """Whether too little has changed for another look."""
-    more = len(family := ledger.family(head)) - look.receipts
+    more = len(family := ledger.of_chain(chain)) - look.receipts
     if look.life != day.deleted or not family:
         return False
     if look.ripe:
@@ -80,11 +80,11 @@ def _holds(look: _Look, day: Day, ledger: Ledger, head: bytes, now_s: float) -> 
 class Compactor:
     def __init__(self, term: Term, index: DayIndex) -> None:
         self._term, self._state, self._index = term, term.state, index
-        self._ready: dict[str, dict[bytes, Compaction]] = defaultdict(dict)  # By day and head.
+        self._ready: dict[str, dict[Chain, Compaction]] = defaultdict(dict)  # By day and chain.
         self._boots: dict[str, Boots] = {}  # Of the holders of each upload that waits for a round.
         self._listed_s: dict[str, float] = {}
-        self._busy: set[tuple[str, bytes]] = set()
-        self._looks: dict[tuple[str, bytes], _Look] = {}  # By day and head.
+        self._busy: set[tuple[str, Chain]] = set()
+        self._looks: dict[tuple[str, Chain], _Look] = {}  # By day and chain.
         self._skipped: set[str] = set()  # Uploads whose bytes don't join up with their neighbours'.
         self._storing, self._stored = set[str](), asyncio.Event()  # By node, each with one run at a time.
 
@@ -94,10 +94,10 @@ class Compactor:
     def ready(self, day: str, ledger: Ledger, cutoff: int) -> list[Compaction]:
         """Return those that a round may list, which adds to a snapshot with this cutoff."""
         found = []
-        for head, earlier in list(self._ready[day].items()) if self.has_ready(day) else ():
+        for chain, earlier in list(self._ready[day].items()) if self.has_ready(day) else ():
             one = renewed(ledger, self._index.day(day), earlier)
             if not one or not self._is_intact(one.receipt.segment.upload):
-                del self._ready[day][head]
+                del self._ready[day][chain]
             elif one.indexes[-1] < cutoff:
                 found.append(one)
         return found[:KEYS_A_CHANGE]  # The round's commit deletes a key for each.
@@ -106,7 +106,7 @@ class Compactor:
         """Call this in the same step as the commit, so that their blobs are spared up to it."""
         for one in listed:
             self._listed_s[day] = monotonic()
-            self._ready[day].pop(one.receipt.segment.head, None)
+            self._ready[day].pop(one.receipt.segment.chain, None)
         if not all(self._is_intact(one.receipt.segment.upload) for one in listed):
             raise Unavailable("the round's compacted appends were given up, or a holder of theirs restarted")
 
@@ -136,8 +136,8 @@ class Compactor:
                         owed = sum(job.owed for job in queue)
                         bytes_per_s = max(LEAST_BYTES_PER_S * member.cores, owed / CATCH_UP_S)
                         job = queue.pop(0)
-                        self._busy.add((job.day, job.segments[0].head))
-                        self._looks.pop((job.day, job.segments[0].head), None)
+                        self._busy.add((job.day, job.segments[0].chain))
+                        self._looks.pop((job.day, job.segments[0].chain), None)
                         self._storing.add(node)
                         group.create_task(self._compact(job, member, bytes_per_s))
 
@@ -149,23 +149,23 @@ class Compactor:
             if not ledger or (day.publication and now_s - day.last_received_s > FILLING_S):
                 continue
             with self._term.day_faults.kept_in(name, "compaction"):
-                for head in [head for head in ledger.chains if (name, head) not in self._busy]:
-                    if not ((look := looks.get((name, head))) and _holds(look, day, ledger, head, now_s)):
-                        look = self._look(day, ledger, head, now_s)
-                    self._looks[name, head] = look
+                for chain in [chain for chain in ledger.chains if (name, chain) not in self._busy]:
+                    if not ((look := looks.get((name, chain))) and _holds(look, day, ledger, chain, now_s)):
+                        look = self._look(day, ledger, chain, now_s)
+                    self._looks[name, chain] = look
                     if look.ripe:
                         segments = [ledger.receipts[at].segment for at in look.ripe]
                         due.append(_Job(name, look.ripe, segments, look.owed))
         return sorted(due, key=lambda job: job[:2])
 
-    def _look(self, day: Day, ledger: Ledger, head: bytes, now_s: float) -> _Look:
-        found = list(runs(ledger, head, day, self._skipped))
+    def _look(self, day: Day, ledger: Ledger, chain: Chain, now_s: float) -> _Look:
+        found = list(runs(ledger, chain, day, self._skipped))
         due = [run for run, due_s in found if due_s <= now_s]
         ripe = [run for run in due if run[-1] < day.included and is_in_table(day, run)]
         owed = sum(stored.size for run in ripe for at in run if (stored := ledger.receipts[at].stored))
         if not found:
-            ledger.chains.discard(head)
-        family = ledger.family(head)
+            ledger.chains.discard(chain)
+        family = ledger.of_chain(chain)
         growing = found.pop()[0] if found and found[-1][0][-1] == family[-1] else []
         room = room_in(ledger, growing) if growing and not due else 0
         ended_s = min((due_s for _, due_s in found), default=inf)
@@ -194,7 +194,7 @@ class Compactor:
         return queues
 
     async def _compact(self, job: _Job, member: Member, bytes_per_s: float) -> None:
-        name, run, head = job.day, job.run, job.segments[0].head
+        name, run, chain = job.day, job.run, job.segments[0].chain
         try:
             try:
                 segment = (found := await self._store(job, member, bytes_per_s)).receipt.segment
@@ -203,18 +203,18 @@ class Compactor:
                 self._stored.set()
             with self._term.owner(segment.upload):
                 self._term.leases.end(segment.upload)
-                self._ready[name][head] = found
+                self._ready[name][chain] = found
                 with suppress(TimeoutError):
                     async with asyncio.timeout(ROUND_WAIT_S):
-                        while head in self._ready[name]:
+                        while chain in self._ready[name]:
                             await asyncio.sleep(TICK_S / 4)
-                self._ready[name].pop(head, None)
+                self._ready[name].pop(chain, None)
                 del self._boots[segment.upload]
         except Exception as error:
             log.warning("%d appends of %s are not compacted yet: %s", len(run), name, as_error(error))
             await asyncio.sleep(RETRY_S)
         finally:
-            self._busy.discard((name, head))
+            self._busy.discard((name, chain))
 
     def _is_apart(self, segment: Segment) -> bool:
         """Whether its copies are on as many machines as they should be. Shards always are."""
