@@ -1,9 +1,11 @@
-# T1403: A watcher didn't offer a copy again after its source was retracted
+# T1403: A watcher doesn't offer a copy again after its source is retracted
 
-Status: fixed.
+Status: open. A fix was built and undone, and its test is expected to fail.
 
 - **Found by** the project's own records.
-- **How it showed:** The copy's packets were in no day until somebody ran `send` on it.
-- **Cause:** A copy is judged once, and nothing told a watcher of a retraction.
-- **Fix:** A watcher's report names the days of its copies, and the reply has a number for each that changes with a retraction. It then offers that day's copies again. One number for the whole cluster would have been simpler, but old copies would then refill deleted days. A copy is asked about under its first day and the next.
-- **Test:** `test_a_watcher_offers_a_copy_again_once_its_source_is_retracted` in `tests/client/test_copies_on_taps.py`.
+- **How it shows:** The copy's packets are in no day until somebody runs `send` on it, as the manual says.
+- **Cause:** A copy is judged once, and nothing tells a watcher of a retraction.
+- **What was built:** A watcher's report named the days of its copies, and the reply had a number for each that changed with a retraction. It then offered that day's copies again. That passed its test, and made copies count twice ([H1301](H1301.md)).
+- **Why it was undone, and not narrowed:** The cluster could name only days that keep all their captures. But those may go between its reply and the upload, which can wait out an outage. So a wait with a remedy would be traded for a rare double count.
+- **Left to try:** An offer that is refused unless every capture of its days can be compared. That needs a new field in each way of uploading.
+- **Test:** `test_a_watchers_copy_counts_after_a_retraction_only_of_its_source` in `tests/client/test_copies_on_taps.py`.

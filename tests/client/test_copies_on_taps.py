@@ -93,21 +93,33 @@ def test_an_append_that_is_a_copy_goes_again_with_what_follows_it(tap, ends_so):
     assert ends_so or (parents[0].packets, tap.sent[2]) == (200, ("b.pcap", 600))
 
 
-def test_a_watcher_offers_a_copy_again_once_its_source_is_retracted(tmp_path, cluster, past_day):
-    def after_a_report():
+@pytest.mark.parametrize(
+    "retracted",
+    [
+        "another file, once the captures have gone",
+        pytest.param(
+            "its source",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="T1403: it needs `send`"),
+        ),
+    ],
+)
+def test_a_watchers_copy_counts_after_a_retraction_only_of_its_source(tmp_path, cluster, past_day, retracted):
+    def report():
         tap.watcher.check_in(tap.watcher.book("east"), api.Watcher("a", "host", "", 0))()
         tap.wait(10, steps=10)
         while tap.watcher.book("east").unsent():
             tap.wait()
-        return sum(isinstance(line, Copy) for line in tap.lines)
 
     tap = live.Tap(tmp_path / "east", cluster, past_day)
-    capture, store = Capture(tap.noon_s), ("--store", tap.store)
-    run("send", write(tmp_path / "west/wrong.pcap", capture.data()), *store)
-    write(tap.folder / "part.pcap", forms.pcap(capture.packets[100:400]))
+    source, other, store = Capture(tap.noon_s), Capture(tap.noon_s + 3600, seed=1), ("--store", tap.store)
+    paths = write(tmp_path / "west/a.pcap", source.data()), write(tmp_path / "north/b.pcap", other.data())
+    run("send", *paths, *store)
+    write(tap.folder / "part.pcap", forms.pcap(source.packets[100:400]))
     with closing(tap.watcher):
-        assert after_a_report() == after_a_report() == 1
-        run("retract", past_day, "--tap=west", "--yes", *store)
-        while not tap.link.call(api.CheckIn("east", copied=(past_day,))).retracted:
-            tap.wait()
-        assert after_a_report() == 1 and tap.cells() == Counter(capture.keys[100:400])
+        report()
+        if not (is_source := retracted == "its source"):
+            tap.link.publish(past_day)
+            run("delete", past_day, "--captures", *store)
+        run("retract", past_day, "--tap", "west" if is_source else "north", "--yes", *store)
+        report()
+        assert tap.cells() == (other.cells() + Counter(source.keys[100:400]) if is_source else source.cells())

@@ -213,7 +213,7 @@ class Coordinator:
             api.NoteRun: archiving.note_run,
             api.ListArchives: archiving.list_archives,
             api.NoteArchived: archiving.note_archived,
-            api.CheckIn: partial(admin.check_in, archiving.may_free, signers, index),
+            api.CheckIn: partial(admin.check_in, archiving.may_free, signers),
             api.RequireMatrix: archiving.require_matrix,
             api.Drain: self._drain,
             api.Delete: partial(archiving.delete, losses.delete),

@@ -5,17 +5,15 @@ back. So the book notes how much of each file was acknowledged in which life, an
 with what its deletions took.
 """
 
-from collections import defaultdict
-from collections.abc import Container, Mapping
+from collections.abc import Container
 from typing import NamedTuple
 
 from hypersum.capture.census import SHARED_START
-from hypersum.periods import DAY_S, start_s
 from hypersum.plan.deleted_files import digest_with
 from hypersum.plan.receipt import Ack
 from hypersum.protocol import api
 from hypersum.tap.book import DAYS, LIVES, NOTES, Book
-from hypersum.tap.disk.facts import IDENTITY_DIGITS, day_at, forms_of, may_be_one
+from hypersum.tap.disk.facts import IDENTITY_DIGITS, forms_of, may_be_one
 from hypersum.tap.file import File, State
 
 KEPT_FILES = 50_000  # Of signed days. If an older one is deleted, it needs `send --done`.
@@ -150,26 +148,6 @@ def doubt_copies(book: Book, day: str) -> None:
         book.put(NOTES, note, str(life))
         for file in copies:
             book.update(file.to(State.SEEN), is_urgent=True)
-
-
-def copies_by_day(book: Book) -> dict[str, list[File]]:
-    """Return the files here that were turned away as copies. One may reach into the day after its first."""
-    found = defaultdict[str, list[File]](list)
-    for file in book.here.values():
-        if file.state is State.COPY and (day := file.first_day):
-            for one in {day, day_at(max(0, min(start_s(day) + DAY_S, file.stamp.modified_s)))}:
-                found[one].append(file)
-    return found
-
-
-def note_retractions(book: Book, watcher: str, retracted: Mapping[str, int]) -> None:
-    """Have a day's copies judged again after each retraction, which may have taken what they copied."""
-    copies = copies_by_day(book) if retracted else {}
-    for day in retracted.keys() & copies.keys():
-        if book.tables[NOTES].get(note := f"retractions of {day} for {watcher}") != str(retracted[day]):
-            book.put(NOTES, note, str(retracted[day]))
-            for file in copies[day]:
-                book.update(file.to(State.SEEN), is_urgent=True)
 
 
 def note_signed(book: Book, day: str) -> None:

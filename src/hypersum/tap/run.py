@@ -21,7 +21,6 @@ from hypersum.plan.receipt import Ack, Parent
 from hypersum.protocol import api
 from hypersum.tap import posts, removal, rivals, state
 from hypersum.tap.book import NOTES, REOPENED, Book
-from hypersum.tap.days import copies_by_day
 from hypersum.tap.decide import Effect, Facts, Policy, Remove, decide
 from hypersum.tap.disk.facts import RETRY_S, Stamp, Unfinished
 from hypersum.tap.disk.listing import find_captures
@@ -107,7 +106,6 @@ class Driver:
         self.archived = defaultdict[str, set[Key]](set)  # By tap, as the cluster last said.
         self.awaited: dict[str, list[str]] = {}  # By tap, days that it said wait for this ledger's sign-off.
         self.writers: dict[str, float] = {}  # By tap, how many it said that this ledger has.
-        self.retracted: dict[str, dict[str, int]] = {}  # By tap: see `api.CheckedIn`.
         self.gave_way_s = defaultdict[str, float](float)
 
     def book(self, tap: str) -> Book:
@@ -146,15 +144,15 @@ class Driver:
         """Return a call, for any thread, that finds out which files are archived, and which days wait."""
         sent = (file for file in book.here.values() if self.policy.until_archived)
         days = {file.key: {*file.ack.days} - {*file.ack.stray_days} for file in sent if file.ack}
-        asked = sorted(set().union(*days.values()))[: api.MAX_CHECKED_DAYS]
-        copied = sorted(copies_by_day(book))[-api.MAX_CHECKED_DAYS :] if watcher else ()
-        call = api.CheckIn(book.tap, tuple(asked), watcher, tuple(copied))
+        call = api.CheckIn(
+            book.tap, tuple(sorted(set().union(*days.values()))[: api.MAX_CHECKED_DAYS]), watcher
+        )
 
         def ask() -> None:
             reply = self.sender.cluster.call(call)
             archived, self.awaited[book.tap] = set(reply.archived), reply.awaited
             self.archived[book.tap] = {key for key, own in days.items() if own <= archived}
-            self.writers[book.tap], self.retracted[book.tap] = reply.writers, reply.retracted
+            self.writers[book.tap] = reply.writers
 
         return ask
 

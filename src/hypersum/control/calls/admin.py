@@ -19,7 +19,6 @@ from hypersum.protocol import api
 from hypersum.protocol.tls_names import BACKDATE_S, key_host, plain_host
 from hypersum.protocol.tokens import token_digest
 from hypersum.protocol.view import Grant
-from hypersum.store.index import DayIndex
 
 
 class Admin:
@@ -54,7 +53,7 @@ class Admin:
         return [self._watchers.added_to(tap) for _, tap in sorted(self._state.taps.items())]
 
     async def check_in(
-        self, is_archived: Callable[[str], bool], signers: Signers, index: DayIndex, call: api.CheckIn
+        self, is_archived: Callable[[str], bool], signers: Signers, call: api.CheckIn
     ) -> api.CheckedIn:
         awaited, writers = [], 1
         if call.watcher and call.tap in self._state.taps:
@@ -62,10 +61,7 @@ class Admin:
             awaited = signers.report(call.tap, call.watcher.signer)
             tap = self._state.taps[call.tap]
             writers = max(1, tap.writers - len(tap.signers[1:]))
-        retracted = {
-            one.day: one.deleted + one.retractions for one in map(index.day, call.copied) if one.retractions
-        }
-        return api.CheckedIn(list(filter(is_archived, call.days)), awaited, writers, retracted)
+        return api.CheckedIn(list(filter(is_archived, call.days)), awaited, writers)
 
     async def create_token(self, call: api.CreateToken) -> None:
         if call.lifetime_s and self._state.clock.doubt_s > AGREE_S:

@@ -92,7 +92,6 @@ class CheckedIn(Struct, frozen=True):
     ]  # Those of the days that the home archive has, with every capture acknowledged so far.
     awaited: list[str] = []  # The days that wait for the sign-off of the watcher's ledger.
     writers: int = 1  # The tap's, less one for each of its other ledgers.
-    retracted: dict[str, int] = {}  # For each `copied` day with a retraction, a number that the next changes.
 
 
 class CheckIn(Call[CheckedIn], frozen=True):
@@ -102,8 +101,6 @@ class CheckIn(Call[CheckedIn], frozen=True):
     tap: Name
     days: Annotated[tuple[Day, ...], Meta(max_length=MAX_CHECKED_DAYS)] = ()
     watcher: Watcher | None = None
-    # The days of its files that were turned away as copies.
-    copied: Annotated[tuple[Day, ...], Meta(max_length=MAX_CHECKED_DAYS)] = ()
 
 
 class Tap(Struct, frozen=True):
