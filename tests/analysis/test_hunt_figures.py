@@ -14,10 +14,15 @@ from tests.support.analysis.network import HOUR, UDP, Network, ip, times
 SERVER = "10.1.0.4"
 
 
-def network(ports=(123,), seconds=120):
+def ordinary():
     net = Network()
     for net.day in DAYS[-2:]:
         net.calls(times(0, 24 * HOUR, 9600), np.resize(ip("60.0.0.1", 400, 257), 9600), SERVER, 443)
+    return net
+
+
+def network(ports=(123,), seconds=120):
+    net = ordinary()
     sources = np.resize(ip("72.0.0.1", 300, 257), 9000)
     net.packets(times(9 * HOUR, seconds, 9000), sources, SERVER, np.resize(ports, 9000), 40000, proto=UDP)
     return net
@@ -35,6 +40,14 @@ def test_a_flood_of_two_ports_loses_neither(tmp_path):
     (flood,) = news(open_source(network((123, 123, 53)).publish(tmp_path)), site=HOME)
     assert "all its packets of hour 9 on udp/53 and udp/123 came from 300 sources" in flood.why
     assert (flood.received_bytes, flood.services) == (9000 * 60, ["udp/123", "udp/53"])
+
+
+def test_nor_does_one_from_a_high_port_lose_the_packets_to_lower_ones(tmp_path):
+    net = ordinary()
+    ports = 1024 + 7 * np.arange(9000)
+    net.packets(times(9 * HOUR, 120, 9000), ip("72.0.0.1", 9000, 257), SERVER, 5060, ports, proto=UDP)
+    (flood,) = news(open_source(net.publish(tmp_path)), site=HOME)
+    assert "on udp/5060 came from 9,000 sources" in flood.why and flood.received_bytes == 9000 * 60
 
 
 def test_one_of_many_ports_says_that_it_has_all_the_hours_packets(tmp_path):

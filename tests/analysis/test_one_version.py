@@ -125,7 +125,8 @@ def test_two_versions_of_the_same_hours_are_never_scaled(store, monkeypatch):
 
     monkeypatch.setattr(Folder, "manifest", manifest)
     (late,) = read(store, f"diff {DAY} --so-far --against-version 1")
-    assert (late["packets"], late["against"], [one["kind"] for one in late["caveats"]]) == (12, 5, ["early"])
+    told = sorted((one["kind"], one["text"].split(" UTC")[0][-5:]) for one in late["caveats"])
+    assert (late["packets"], late["against"], told) == (12, 5, [("early", "15:00"), ("early", "16:00")])
     assert links(store, f"diff {DAY} --version 1 --against {DAY}") == [LATE]
 
 

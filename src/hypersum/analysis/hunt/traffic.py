@@ -15,7 +15,7 @@ from hypersum.analysis.shared.addresses import Addresses, Words
 from hypersum.analysis.shared.rows import taken
 from hypersum.matrix.cells import Cells, count_keys
 from hypersum.matrix.keys import LAST, Section
-from hypersum.matrix.services import PORT_BITS
+from hypersum.matrix.sieve import Sieve
 from hypersum.matrix.table import MAX_TAP, NONE, Fields, column_of
 from hypersum.native import _loops
 from hypersum.periods import HOURS
@@ -36,7 +36,7 @@ class Suspect(Struct, frozen=True, array_like=True):
         None  # Only the packets with this port at either end.
     )
     side: bool | None = None  # Only those with inside peers, or with outside ones.
-    services: Annotated[tuple[int, ...], Meta(max_length=16)] = ()  # Only these, by their lower ports.
+    services: Annotated[tuple[int, ...], Meta(max_length=16)] = ()  # Only these, as `--service` selects.
 
 
 def no_uses() -> Words:
@@ -122,8 +122,7 @@ class Describe(Reduction[dict[int, Way]], frozen=True):
 def _of_rows(cells: Cells, suspect: Suspect, inside: Words, taps: Words) -> Way:
     """`taps` is room for each tap's packets, its bytes and whether it repeats. It is left clear."""
     if suspect.services:
-        own = Fields(cells)
-        cells = taken(cells, np.isin(own.protocol + 1 << PORT_BITS | own.lower_port + 1, suspect.services))
+        cells = taken(cells, np.any([Sieve(service).marks(cells) for service in suspect.services], axis=0))
     sums, uses = np.zeros(_SUMS, np.uint64), np.empty((len(cells), 2), np.uint64)
     hours = sum(1 << hour for hour in HOURS if hour in suspect.hours)
     port, side = (NONE if own is None else own for own in (suspect.port, suspect.side))
