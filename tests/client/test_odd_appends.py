@@ -111,6 +111,35 @@ def test_a_merge_counts_nothing_twice_though_its_appends_each_have_a_part_of_the
     with_days(scenario)
 
 
+def at(start_s, seed, count=1200):
+    return link(count, seed, NOON_US + start_s * US)
+
+
+END_TO_END = {  # The counted file, and what precedes it.
+    "back over an hour's turn": (at(-40, 0), at(-60, 1, 1210)),
+    "back over midnight": (at(12 * 3600 - 40, 0), at(12 * 3600 - 60, 1, 1210)),
+    "hours back": (SOURCE, at(5 * 3600, 1, 1245)),
+    "hours on": (SOURCE, at(-5 * 3600, 1, 1245)),
+    "of a file that itself goes back": (at(300, 0) + at(100, 2), at(90, 1, 1210)),
+    "of a file that goes back over an hour's turn": (at(300, 0) + at(-300, 2), at(290, 1, 1210)),
+}
+
+
+@pytest.mark.parametrize("tap", ["a", "b"])
+@pytest.mark.parametrize("name", END_TO_END)
+def test_files_that_are_joined_end_to_end_count_nothing_twice_whatever_their_hours(name, tap):
+    """H1302"""
+
+    async def scenario(days):
+        await days.send(wire.pcap(source))
+        with pytest.raises(Refused, match="it has every packet of"):
+            await watch(days, tap, before + source, range(250, len(before + source), 250))
+        await require_all(days, source, before[:1000])
+
+    source, before = END_TO_END[name]
+    with_days(scenario)
+
+
 @pytest.mark.parametrize("tap", ["a", "b"])
 def test_a_restarts_overlap_waits_only_until_its_file_lacks_a_record_or_is_closed(tap):
     async def scenario(days):

@@ -7,8 +7,11 @@ of that. So only an append that may still decide either is *odd*. See journal/bu
 
 from collections.abc import Collection, Iterable, Mapping
 
+from msgspec.structs import replace
+
 from hypersum.capture.census import HourCount, Span
 from hypersum.capture.sample import HOUR_US, read_marks
+from hypersum.plan.files import stray_runs
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.receipt import Segment
 from hypersum.plan.strays import time_of
@@ -16,18 +19,32 @@ from hypersum.plan.strays import time_of
 RECORD_BYTES = 8  # Those of a mark that are the same in every capture which has its record.
 
 
-def passed_us(ours: Span, theirs: Span) -> int:
+def with_disorder(span: Span, segments: Iterable[Segment]) -> Span:
+    """Each hour knows only its own disorder, so a step back between two may be as long as all of it."""
+    is_ordered = all(not one.census.sample or one.census.sample.is_ordered for one in segments)
+    if is_ordered or span.first_us // HOUR_US == span.last_us // HOUR_US:
+        return span
+    return replace(span, disorder_us=span.last_us - span.first_us)
+
+
+def run_with_beginning(hours: Iterable[HourCount], theirs: Span) -> Span | None:
+    """Return the time of the run of hours, stray or not, that may have another file's first record."""
+    runs = (span for _, span in stray_runs(hours, ()))
+    latest_us = theirs.first_us + theirs.disorder_us
+    return next((run for run in runs if run.first_us <= latest_us and theirs.first_us <= run.last_us), None)
+
+
+def passed_us(own: Segment, ours: Span, theirs: Span) -> int:
     """Return the time before which a merge that has got so far has all of a file's records."""
-    return ours.last_us - max(ours.disorder_us, theirs.disorder_us)
+    return ours.last_us - max(with_disorder(ours, [own]).disorder_us, theirs.disorder_us)
 
 
 def _may_have_beginning(append: Segment, other: Segment) -> bool:
-    ours, theirs = time_of(append.census.hours), time_of(other.census.hours)
-    if not (ours and theirs and (sample := append.census.sample)):
+    if not ((span := time_of(other.census.hours)) and (sample := append.census.sample)):
         return True
-    if not ours.first_us <= theirs.first_us <= ours.last_us:
+    if not (ours := run_with_beginning(append.census.hours, theirs := with_disorder(span, [other]))):
         return False
-    first_us, until_us = theirs.first_us // HOUR_US * HOUR_US, passed_us(ours, theirs)
+    first_us, until_us = theirs.first_us // HOUR_US * HOUR_US, passed_us(append, ours, theirs)
     lowest = next((mark for mark in read_marks(other.marks) if first_us <= mark.time_us < until_us), None)
     return not lowest or sample.has(lowest) is not False
 
@@ -52,6 +69,7 @@ def is_odd(append: Segment, hours: Iterable[HourCount], ledger: Ledger, listed_t
                 continue
             if other.tap != tap and lowest and lowest in other.marks:
                 return True
-            if first_s >= hour.first_s and not other.parent and _may_have_beginning(append, other):
+            may_begin = first_s >= hour.first_s or ((sample := other.census.sample) and not sample.is_ordered)
+            if may_begin and not other.parent and _may_have_beginning(append, other):
                 return True
     return False
