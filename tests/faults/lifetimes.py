@@ -305,7 +305,7 @@ class Lifetime:
         self.ask_all([questions.every_column, questions.tap_minutes])
 
     def retire(self):
-        """Let the day expire into an archive, take it back, add a late file, and delete it."""
+        """Let the day expire into an archive, take it back, add a late file, and delete it twice over."""
         archive, grown = self.folder / "archive", self.traffic.streams[-1]
         part = self.write("parts/part.pcap", self.traffic.pcap(grown, len(grown) // 3, len(grown) // 2))
         self.insist(self.ask, self.refusal, part, "is a copy")
@@ -328,8 +328,44 @@ class Lifetime:
         self.insist(self.command, "publish", self.day, "--timeout", 60)
         self.ask_all([(questions := self.questions()).services, questions.hourly_bytes, questions.one_end])
         self.ask_all([questions.every_column, questions.tap_minutes])
-        self.insist(self.delete)
+        with _HOME:
+            self.delete_for_room_and_as_wrong(archive)
         shutil.rmtree(self.folder)
+
+    def delete_for_room_and_as_wrong(self, archive):
+        """Each by a command that is killed, and one that isn't."""
+        rng = random.Random(f"{self.load.seed} deletions of {self.day}")
+
+        def delete(*words, if_done):
+            """Return whether an earlier attempt had worked."""
+            try:
+                return not self.command("delete", self.day, *words)
+            except Failed as error:
+                if if_done not in str(error):
+                    raise
+                return True
+
+        def kill(*words):
+            with self.running("deleting", "delete", self.day, *words):
+                time.sleep(rng.uniform(0.3, 2))
+
+        self.insist(self.command, "archive", self.day, "--to", archive, "--expire-here")
+        kill()
+        self.insist(partial(delete, if_done="has expired into an archive"))
+        self.ask_all([self.questions().every_column, self.questions(store=archive).every_column])
+        kill("--wrong")
+        if self.insist(partial(delete, "--wrong", if_done="has no captures and no matrix")):
+            self.insist(self.command, "archive", self.day, "--to", archive)
+        self.insist(self.ask, self.reading_refused, None, "has no captures")
+        self.insist(self.ask, self.reading_refused, archive, "withdrawn as wrong")
+
+    def reading_refused(self, store, reason):
+        try:
+            return self.wire.command("stats", self.day, store=store), "refused"
+        except Failed as error:
+            if reason not in str(error):
+                raise
+            return "refused", "refused"
 
     def expire(self, archive):
         outcome = self.command("archive", self.day, "--to", archive, "--expire-here", "--json")

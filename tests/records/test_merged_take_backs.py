@@ -1,4 +1,4 @@
-"""A restore finds two histories, of which one has taken an expired day back."""
+"""A restore finds two histories, of which one has corrected a day that has expired."""
 
 import asyncio
 from unittest.mock import Mock, patch
@@ -30,3 +30,12 @@ def test_an_expired_day_that_was_wrong_stays_deleted_though_the_other_history_to
     assert found == [(0 if is_wrong else 1, "")] * 2
     # What came back was deleted too, so none of it is to be offered again.
     assert not is_wrong or [call.args[3] for call in offered.mock_calls] == [back.taken_cutoff] * 2
+
+
+def test_a_day_that_was_deleted_and_filled_anew_outlasts_the_other_historys_expiry_of_the_old_one():
+    snapshot = Snapshot(Part(Ref(f"{DAY}/21-{16 * 'a'}.manifest", (), 0, 1), b"2"), 2, 1, 100, 1.0)
+    anew = replace(
+        KEPT.after_deletion(15, 1.0), snapshots=(snapshot,), last_version=2, receipts=1, archived=1
+    )
+    days = merged(KEPT, KEPT.after_expiry(20, "v1"), anew)
+    assert [(day.off_site, day.publication, day.doubtful) for day in days] == [("", snapshot, False)] * 2

@@ -9,6 +9,7 @@ import copy
 import json
 import os
 import random
+import re
 import shutil
 from collections import Counter
 from contextlib import suppress
@@ -42,6 +43,7 @@ class Model:
     files: frozenset = frozenset()
     words: dict = field(default_factory=dict)  # By tap, True for a sign-off and False for a withdrawal.
     expired: bool = False
+    taken_back: frozenset = frozenset()  # The files whose receipts have come from an archive.
 
     def taps(self, word):
         return {tap for tap in self.words if self.words[tap] is word}
@@ -155,11 +157,10 @@ class Life:
         wrong, store = self.random.choice(sorted(self.model.files)), hypersum.open(self.site.store)
         if self.random.random() < 0.3:  # It then goes by the table.
             self.site.drop_captures(DAY)
-        try:
-            store.retract(DAY, file=f"tap{wrong}/file")
-        except HypersumError as error:
-            assert f"tap{wrong}/file from an archive" in str(error)
-            store.retract(DAY, file=f"tap{wrong}/file", equal_too=True)
+        if is_taken_back := wrong in self.model.taken_back:
+            with pytest.raises(HypersumError, match=f"tap{wrong}/file from an archive"):
+                store.retract(DAY, file=f"tap{wrong}/file")
+        store.retract(DAY, file=f"tap{wrong}/file", equal_too=is_taken_back)
         self.model.files, self.retracted = self.model.files - {wrong}, self.retracted | {wrong}
         self.random.choice([self.kill, self.restore, self.sign_off])()
         self.site.publish(DAY)
@@ -248,7 +249,7 @@ class Life:
             assert (expected := cells_of(self.site.store, DAY)) >= self.surely_right()
         files = frozenset(int(receipt.tap[3:]) for receipt in self.site.client.receipts(DAY) if receipt.tap)
         assert cells(files) == expected and (self.went_back or not files & self.retracted)
-        self.model.files, self.model.expired = files, False
+        self.model.files, self.model.taken_back, self.model.expired = files, files, False
         self.note_archived_withdrawals(place)
 
     def note_archived_withdrawals(self, place):
@@ -324,7 +325,16 @@ class Life:
         return self.expired_entry(Archive.is_set_aside)
 
     def is_replaced(self):
-        return self.expired_entry(Archive.is_replaced)
+        """By the cells of each, no life that the home's readers may get has those of the one that expired."""
+        own = cells_of(f"{self.home}#{self.expired_entry(lambda _, entry: entry.life)}", DAY)
+        return all(cells_of(life, DAY) != own for life in self.offered_lives())
+
+    def offered_lives(self):
+        """Those that a reader of the home gets or is told of."""
+        try:
+            return [self.home, *view(self.home, DAY).manifests[DAY].other_lives]
+        except Undecided as refusal:
+            return re.findall(r"(\S+#[0-9a-f.-]+) \(", str(refusal)) * ("several lives" in str(refusal))
 
     def is_passed_over(self):
         """By the cells of each, the home's readers don't get the life as which the day expired."""

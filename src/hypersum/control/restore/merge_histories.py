@@ -188,13 +188,14 @@ class _Version:
         return self.history.told and any(word.stands for word in self.words.unheard_by(other.words))
 
     def outlasts(self, other: "_Version") -> bool:
-        """Whether it has made a version without such a file, and the other only let an older one expire."""
+        """Whether it has corrected or refilled the day, and the other has only let the old one expire."""
         common, is_expiry = _day_in(self.common, self.name), other.day.off_site and not other.has_erased(self)
         is_older = other.has_deleted(self) and other.day.last_version <= common.last_version
-        is_made = self.sound and self.day.publication and self.day.retractions > common.retractions
-        return bool(
-            is_expiry and is_older and is_made and self.has_corrected(other)
-        ) and not self.has_deleted(other)
+        if not (is_expiry and is_older and self.sound and self.history.told):
+            return False
+        if self.has_deleted(other):
+            return self.has_erased(other) and self.day.receipts > 0
+        return self.day.retractions > common.retractions and self.has_corrected(other)
 
     def has_withdrawn(self, tap: str, signer: "_Version") -> bool:
         """Whether its last word on a tap is a withdrawal that the other's sign-off may not have followed."""
