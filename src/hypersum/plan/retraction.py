@@ -27,14 +27,28 @@ def files_of(ledger: Ledger, ids: Iterable[str] | None = None) -> dict[Retracted
     wanted = None if ids is None else set(ids)
     heads = sorted({id_.partition("-")[0] for id_ in wanted or ()})
     places = (at for head in heads for at in ledger.family(bytes.fromhex(head)))
-    real = (ledger.receipts[at] for at in (ledger.real_from(0) if wanted is None else places))
+    real = [ledger.receipts[at] for at in (ledger.real_from(0) if wanted is None else places)]
     groups = _grouped(ledger, [one for one in real if one.segment.end])
+    groups += ([one] for one in _without_packets(ledger, real))
     alike = defaultdict[tuple[str, bytes], list[list[Receipt]]](list)
     for group in (group for group in groups if group[0].segment.start):
         alike[group[0].tap, group[0].segment.start].append(group)
     files = {_file_of(group, alike[group[0].tap, group[0].segment.start]): group for group in groups}
     chosen = (file for file in files if wanted is None or file.id in wanted)
     return {file: files[file] for file in sorted(chosen, key=lambda file: (file.tap, file.name, file.id))}
+
+
+def _without_packets(ledger: Ledger, receipts: Iterable[Receipt]) -> list[Receipt]:
+    """Return those of files that only state drops, as a recorder's do for its pauses.
+
+    Other receipts of statements go with the file that they name, or have a counter that others go on with.
+    """
+    stating = (one for one in receipts if one.segment.start and not one.segment.end)
+    if not (found := [one for one in stating if not any(it.start for it in one.segment.census.stated)]):
+        return []
+    others = (ledger.receipts[at].segment for at in ledger.real_from(0))
+    named = {name for one in others if one.end for name in (one.start, one.head)}
+    return [one for one in found if one.segment.start not in named]
 
 
 def _grouped(ledger: Ledger, receipts: Iterable[Receipt]) -> list[list[Receipt]]:

@@ -46,4 +46,8 @@ async def news_of(
     ledgers = {name: ledger for name in wanted if (ledger := index.loaded(name))}
     if len(copy_of) > 1:
         return list(drops.shared_statements(segment, ledgers, copy_of))
-    return list(drops.new_statements(segment, ledgers))
+    news = drops.new_statements(segment, ledgers)
+    if segment.end:  # Its offer has been judged by the retractions.
+        return list(news)
+    words = index.retractions.standing
+    return [(name, new) for name, new in news if not any(word.includes(new) for word in words(name))]
