@@ -105,6 +105,7 @@ We looked for one rule that would end [N1201](bugs/N1201.md) too. That one destr
 ## What is left
 
 - A sifting is one round, with 25 leaves for each tile of the table. It has not been run on a full day. In a folder, one process makes those leaves.
+- With one of three machines off, a retraction waits, and the promise on copies requires that. Its swap makes receipts void by moving them all into the new version's lists. On two machines, those would go with the loss of both, as in [C405](bugs/C405.md). Only a catalog that can void a receipt in place would avoid the wait. `tests/simulation/test_one_machine_away.py` holds it.
 - An open day is added up again in one round, without steps.
 - If two histories have both served, and the one that stands has the file and can't be added up without it, the day is only marked as doubtful.
 - After an `--undo`, a file that another history still has stays if that history's later captures have expired: see [N1201](bugs/N1201.md).
@@ -116,4 +117,4 @@ No limit or assertion was loosened for a history without a retraction.
 | Test | Change |
 | --- | --- |
 | `test_a_day_stays_the_same_day_through_any_order_of_its_life` | It has one more step, so each seed draws another history. After a roll-back, an archive's readers may lack a file that some history has retracted. A take-back may be refused for a retraction. Seed 13 then found [an older fault](archive-lives.md#costs-and-what-is-left), in a deletion straight after a mending |
-| `tests/faults/lifetimes.py` | Each day gains a wrong file and loses it again before it retires. That step draws from its own generator |
+| `tests/faults/lifetimes.py` | Each day gains a wrong file and loses it again before it retires. At its end it is deleted for room and then as wrong, where it was only dropped. Those steps draw from their own generators |

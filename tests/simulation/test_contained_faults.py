@@ -13,6 +13,7 @@ from hypersum.control.rounds.compactor import Compactor
 from hypersum.control.rounds.runner import Runner
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.rounds.tabler import Tabler
+from hypersum.control.state.tables import TOKENS
 from hypersum.errors import HypersumError, InvariantError
 from hypersum.plan.ledger import Ledger
 from hypersum.protocol import api
@@ -189,5 +190,18 @@ def test_an_open_day_is_not_read_again_for_each_round_after_four_larger_days():
             await cluster.send(FILES[1])
             await asyncio.sleep(10)
         assert cluster.judge.day(DAY).included == 2 and not reads.call_count
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="N1206: only a day's records have stand-ins")
+def test_a_tokens_record_that_cannot_be_decoded_stops_no_coordinator():
+    async def scenario():
+        cluster, coordinator = await started()
+        coordinator.term.commits.stage({f"{TOKENS}odd": "no grant"})
+        await cluster.ask(api.SetTap("tap", listed=True))
+        await cluster.crash(await cluster.coordinator(), 3)
+        async with asyncio.timeout(120):
+            await cluster.ask(api.GetStatus())
 
     simulate(scenario(), 0)
