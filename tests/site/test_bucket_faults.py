@@ -174,3 +174,17 @@ def test_nodes_read_an_expired_day_through_faults_and_a_silent_bucket_stops_no_o
     wait_for(lambda: len(ended) == archived.THREADS, "the readers give up")
     assert cells_of(site.store, new) == later and [one.day for one in site.client.days()] == [old, new]
     assert site.send(new, 4)
+
+
+@pytest.mark.parametrize(("silent", "writes"), [(b"", 1), (b"PUT", 2)], ids=["all", "writes"])
+def test_a_silent_bucket_gets_no_long_write_unless_it_answers_and_then_no_more(
+    faults, monkeypatch, silent, writes
+):
+    for name, value in ("SILENT_S", 1), ("RETRY_S", 1), ("LONGEST_S", 2):
+        monkeypatch.setattr(objects, name, value)
+    bucket, made = BucketObjects("s3://traffic/silent"), []
+    faults.append(lambda data: made.append(data[:3]) or (data.startswith(silent) and "go silent"))
+    for key in "first", "second":
+        with pytest.raises(ArchiveFailure):
+            bucket.create(key, b"")
+    assert made.count(b"PUT") == writes

@@ -163,6 +163,7 @@ class BucketObjects:
 
         with self._failures(""):
             self._store, self._store_with = store(SILENT_S), store
+        self._silence = ""  # Why a write was given up. Those that are queued would each wait as long.
 
     @contextmanager
     def _failures(self, key: str) -> Iterator[None]:
@@ -212,6 +213,8 @@ class BucketObjects:
                     time.sleep(pause_s)
             raise ArchiveFailure(f"{self.address} keeps refusing {key} as a conflict, though it lacks it")
 
+        if self._silence:
+            raise ArchiveFailure(self._silence)
         # The library can't tell a slow write from a silent one, and repeats none that has timed out.
         started_s, first_s = time.monotonic(), min(SILENT_S << (len(data) >> 20).bit_length(), LONGEST_S)
         try:
@@ -219,7 +222,13 @@ class BucketObjects:
         except ArchiveFailure:
             if time.monotonic() - started_s < first_s:
                 raise
-            put(LONGEST_S)
+            try:
+                with self._failures(""), suppress(FileNotFoundError):
+                    self._store.head(key)  # A slow link lets this through.
+                put(LONGEST_S)
+            except ArchiveFailure as error:
+                self._silence = str(error)
+                raise
 
     def add_beside(self, key: str) -> None:
         self.create(key, b"")
