@@ -11,7 +11,7 @@ from hypersum.archive.entries import Entry
 from hypersum.control.rounds.runner import Runner
 from hypersum.control.rounds.sifter import sift_day
 from hypersum.control.rounds.tabler import MOST_STILL_S
-from hypersum.errors import Busy, Copy, HypersumError
+from hypersum.errors import Busy, Copy, HypersumError, Refused
 from hypersum.plan import records
 from hypersum.plan.ledger import Ledger
 from hypersum.plan.retraction import files_of
@@ -573,5 +573,48 @@ def test_a_file_that_was_followed_past_midnight_is_left_out_once_its_days_have_r
             await cluster.ask(api.Retract(day, tuple(one.id for one in files_of(ledger))))
         await asyncio.sleep(30)
         assert isinstance(await cluster.send(file), Copy)
+
+    simulate(scenario(), 0)
+
+
+def test_one_that_has_grown_in_its_second_day_since_is_refused_and_not_left_out(tmp_path):
+    file = file_of(40, start_s=86400 - 150, packets=300, cells=5)
+
+    async def scenario():
+        cluster = Followed([file], tmp_path, [file], "abca", Settings())
+        await cluster.start_all()
+        cluster.judge.require, cluster.judge.on_ack = lambda *_: None, lambda *_: None
+        with closing((tap := cluster.taps[0]).chain):
+            tap.path.write_bytes((prefix := File(file.tap, file.packets[:200])).data)
+            await cluster.append(file.tap, file.name, tap.chain.cut(closed=True), prefix)
+        for day in file.days:
+            ledger = Ledger(one.record for one in await cluster.ask(api.ListReceipts(day)))
+            await cluster.ask(api.Retract(day, tuple(one.id for one in files_of(ledger))))
+        await asyncio.sleep(30)
+        refusal = await cluster.send(file)
+        assert isinstance(refusal, Refused) and not isinstance(refusal, Copy)
+        assert f"retracted from {max(file.days)}" in str(refusal)
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("has_gone", [True, False])
+def test_an_undo_on_a_day_without_captures_calls_no_other_taps_retraction_off(has_gone):
+    async def scenario():
+        cluster = await started()
+        cluster.judge.require = lambda *_: None  # It lets only one file go.
+        await publish(cluster, FILES[:3], DAY)
+        await cluster.ask(api.Delete(DAY, captures_only=True))
+        ledger = Ledger(one.record for one in await cluster.ask(api.ListReceipts(DAY)))
+        first, second, _ = ((file.id,) for file in files_of(ledger))
+        if has_gone:
+            await reach(cluster, await cluster.ask(api.Retract(DAY, first)))
+        with held_up():
+            goal = await cluster.ask(api.Retract(DAY, second if has_gone else first + second))
+            await asyncio.sleep(1)
+            assert (await cluster.ask(api.GetDay(DAY))).retracting
+            await cluster.ask(api.Retract(DAY, first, undo=True))
+        await reach(cluster, goal)
+        assert await packets(cluster) == (5 if has_gone else 10)
 
     simulate(scenario(), 0)

@@ -179,20 +179,22 @@ def identity_for_barring(offer: Offer, days: Iterable[tuple[Day, Iterable[Retrac
     return next((end for end in ends if end not in offer.identities), 0)
 
 
-def barring(offer: Offer, days: Iterable[tuple[Day, Iterable[Retracted]]]) -> tuple[Copy | None, set[str]]:
+def barring(offer: Offer, days: Iterable[tuple[Day, Sequence[Retracted]]]) -> tuple[Copy | None, set[str]]:
     """If an upload is a retracted file, return why it is left out, and the days that have barred it.
 
     The others are yet to say whether they lack it. A followed file's first day knows only a beginning of it.
     """
-    errors = dict[str, Refused]()
+    errors, is_whole = dict[str, Refused](), False
     for day, files in days:
+        is_whole |= any(file.stands and offer.segment.identity in file.identities for file in files)
         try:
             require_unretracted(offer, day, files)
         except Refused as error:
             errors[day.day] = error
     copy = next((error for error in errors.values() if isinstance(error, Copy)), None)
-    if errors and not copy:
-        raise next(iter(errors.values()))
+    refusal = next((error for error in errors.values() if not isinstance(error, Copy)), None)
+    if refusal and not (copy and is_whole):  # It may have grown in that day since.
+        raise refusal
     return copy, set(errors)
 
 

@@ -28,12 +28,14 @@ class Retracting:
         if not (self._index.day(name).retracting and any(file.id not in ids for file in standing)):
             return False
         ledger = await self._index.ledger(name)
-        if not (day := self._index.day(name)).retracting or not day.keeps_all:  # A tap can't go in part.
+        if not (day := self._index.day(name)).retracting:
             return False
         others = [file for file in leaving(self._index, name, ledger) if file.id not in ids]
         try:
             require_separable(day, ledger, others)
         except HypersumError as error:
+            if not day.keeps_all:  # A tap can't go in part, and what has gone couldn't come back.
+                return False
             raise Busy(
                 f"what stays retracted can't go without it, so this waits until all has gone from {name}. "
                 "To call that off, undo them together"
