@@ -7,14 +7,16 @@ import pytest
 from hypersum.errors import NotFound, Unavailable
 from hypersum.matrix.keys import FIRST, LAST
 from hypersum.node.detours import LOOK_S
+from hypersum.node.ingest import COMMIT_PATIENCE_S
 from hypersum.node.slices import Slices
 from hypersum.node.transport import SILENCE_S, SUSPECT_S, peer_route
 from hypersum.plan.bands import TEAM
 from hypersum.plan.stored import Ref
+from hypersum.protocol import api
 from hypersum.protocol.messages import PassOn, PushSlice
 from tests.simulation.loop import DAY, simulate
 from tests.support.cluster.readers import random_tile
-from tests.support.simulation.links import links, started
+from tests.support.simulation.links import coordinators, links, started
 
 BLOB, DATA = f"{DAY}/1-{'0' * 16}.a", random_tile(9)
 
@@ -102,5 +104,19 @@ def test_a_holder_that_nobody_reaches_is_given_no_more_reads_and_no_more_time():
         with pytest.raises(Unavailable):
             await site.read()
         assert not site.passed and clock() - began_s < SILENCE_S + 1
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="E1302: it looks like a change of coordinator")
+def test_an_upload_on_a_worker_that_has_lost_its_link_to_the_coordinator_ends_soon():
+    async def scenario():
+        cluster = await started(7)
+        both = [cluster.members[-1]], list(coordinators(cluster))
+        cluster.dropped, host = links(*both) | links(*both[::-1]), cluster.host(cluster.members[-1])
+        asking = host.process.spawn(host.node.follower.ask(api.ListDays(), COMMIT_PATIENCE_S))
+        done, _ = await asyncio.wait([asking], timeout=1.5 * SILENCE_S)  # An upload's last call waits alike.
+        asking.cancel()
+        assert done
 
     simulate(scenario(), 0)

@@ -279,3 +279,12 @@ def test_a_day_that_another_site_has_archived_too_keeps_its_hours(start_cluster,
     other.archive(DAY, home)
     assert not age(site, home, "keep_hours_days").thinned
     assert cells_of(home, DAY) == cells_of(site.store, DAY) == first
+
+
+@pytest.mark.xfail(strict=True, raises=ArchiveFailure, reason="G1305: a deletion begins with a mark")
+def test_old_days_are_deleted_from_a_home_that_refuses_every_write(site, home, first):
+    with (
+        patch.object(FolderObjects, "create", side_effect=ArchiveFailure("over its quota")),
+        patch.object(FolderObjects, "add_beside", side_effect=ArchiveFailure("over its quota")),
+    ):
+        assert age(site, home, "keep_archived_days").removed
