@@ -91,3 +91,43 @@ def test_a_damaged_copy_holds_every_day_unless_it_is_another_users(tap, monkeypa
         monkeypatch.setattr(os, "geteuid", lambda: 12345)
     lose_the_state(tap)
     assert signs_off(tap) != is_own
+
+
+def test_an_open_file_that_comes_back_shorter_holds_its_day(tap):
+    with (tap.folder / "unsent.pcap").open("ab", buffering=0) as file:
+        for count in 400, 600:
+            file.write(CAPTURE.data(count)[file.tell() :])
+            tap.wait()
+        tap.watcher.close()
+        file.truncate(len(CAPTURE.data(500)))
+    lose_the_state(tap)
+    assert not signs_off(tap)
+
+
+@pytest.mark.parametrize("name", [None, "east"])
+def test_a_watcher_of_the_folder_above_takes_the_holds_and_leaves_none_that_is_paid(tap, name):
+    (tap.folder / "unsent.pcap").unlink()
+    tap.watcher.close()
+    shutil.rmtree(state_folder())
+    tap.folder = tap.folder.parent
+    tap.restart(name)
+    assert not signs_off(tap)
+    tap.add("east/back.pcap", CAPTURE.data(300))
+    assert signs_off(tap)
+    (tap.folder / "east/back.pcap").unlink()
+    tap.signed.clear()
+    lose_the_state(tap)
+    assert signs_off(tap)
+
+
+@pytest.mark.parametrize("count", [300, 600])
+@pytest.mark.parametrize("is_lost_first", [False, True])
+def test_a_file_that_was_sent_and_removed_by_hand_holds_nothing(tap, is_lost_first, count):
+    tap.watcher.close()
+    is_lost_first and shutil.rmtree(state_folder())
+    tap.up = True
+    count > 300 and tap.add("unsent.pcap", CAPTURE.data(count))
+    assert not send(Sender(tap), [tap.folder / "unsent.pcap"], remove_sent=True).failures
+    shutil.rmtree(state_folder(), ignore_errors=True)
+    tap.restart()
+    assert signs_off(tap)

@@ -210,10 +210,10 @@ class Ledger:
 
     def _take_missing_holds(self, sound: Container[tuple[str, Any]]) -> None:
         """The copy is written before the file is unlocked. After a crash it may lack only the last change."""
-        known = gists(holds_of(self.book))
+        known = _gists(holds_of(self.book))
         with suppress(OSError, ValueError):
             for row in read_holds(self.path):
-                if row[:2] not in sound and not gists([row]) <= known:
+                if row[:2] not in sound and not _gists([row]) <= known:
                     self.book.put(*row)
 
     def _start_afresh(self, found: int) -> None:
@@ -231,7 +231,7 @@ class Ledger:
     def _copy_holds(self) -> None:
         """One that can't be kept current is removed, since it would be believed."""
         rows, copy = holds_of(self.book), self.path.with_suffix(".holds")
-        gist = gists(rows)
+        gist = _gists(rows)
         try:
             if gist != self._copied:
                 with durable.writing(copy, 0o600) as file:
@@ -269,8 +269,7 @@ class Ledger:
         return "files are sent again"
 
 
-def gists(rows: Iterable[Row]) -> set[object]:
-    """Return what a copy of these holds must have."""
+def _gists(rows: Iterable[Row]) -> set[object]:
     return {(key, value) if name != FILES else _gist(value) for name, key, value in rows}
 
 

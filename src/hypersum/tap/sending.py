@@ -184,7 +184,13 @@ class _Run(Driver):
 
     def _remove(self, *, is_last: bool = False) -> None:
         self._save()  # A watcher must never miss a file before it can know that it was sent.
-        for effect in only(Remove, self.decide()) if self.policy.remove_sent else ():
+        removals = only(Remove, self.decide()) if self.policy.remove_sent else []
+        for tap in self.books if removals else ():
+            from hypersum.tap.posted_holds import strike
+
+            own = [one.file for one in removals if self.sender.tap_of(one.file.path) == tap]
+            strike(state.digests_of(self.sender.cluster.config)[0], tap, own)
+        for effect in removals:
             ledger = self._ledgers.get(self.sender.tap_of(effect.file.path))
             if ledger and ledger.is_locked_out:
                 if is_last:

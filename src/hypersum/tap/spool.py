@@ -68,6 +68,7 @@ class Spool(Driver):
         self._new_taps: set[str] = set()  # Whose books no scan has yet been through.
         self._taps_by_folder: dict[Path, str] = {}  # By real path, of all folders that were reached.
         self._reached: set[Path] = set()
+        self._boards: set[Path] = set()  # The real ones that had a hidden folder when they were reached.
         self._notes: set[str] = set()
         self._owed: dict[Path, tuple[File, str]] = {}  # The unfinished files, as the books last heard.
         self._sight_of = lru_cache(maxsize=1024)(sight_of)
@@ -83,7 +84,7 @@ class Spool(Driver):
             self.books[tap] = self.ledgers[tap].book
             self._new_taps.add(tap)
             self._old_notes.take_own(self.books[tap], self.sender.tap_of)
-            self._posted_holds.take(self.books[tap], day_at(self.clock()))
+            self._posted_holds.take(self.books[tap], self._boards, day_at(self.clock()))
         return self.books[tap]
 
     def save(self, *, at_once: bool = False) -> None:
@@ -274,7 +275,12 @@ class Spool(Driver):
 
     def _meet_folders(self) -> None:
         """A tap may be owed a sign-off though its folder has no file left."""
-        for folder in self.scanner.folders.keys() - self._reached:
+        new = self.scanner.folders.keys() - self._reached
+        if boards := {self.real_folder(one) for one in new if POSTS in self.scanner.folders[one].inodes}:
+            self._boards |= boards
+            for book in self.books.values():
+                self._posted_holds.take(book, boards, day_at(self.clock()))
+        for folder in new:
             self._taps_by_folder[self.real_folder(folder)] = tap = self.sender.tap or tap_in(folder)
             self.presence.extend([self.real_folder(folder)], ())
             if state.has_ledger(self.cluster, tap):
