@@ -8,6 +8,7 @@ from itertools import groupby
 from hypersum.errors import HypersumError
 
 DAY_S = 86400
+AGREE_S = 60.0  # Clocks that differ by no more count as agreeing.
 HOURS = range(24)
 WHOLE_DAY = 24  # The period that follows hours 0 to 23.
 _EPOCH = date(1970, 1, 1)

@@ -1,5 +1,6 @@
 """`cluster revoke` goes by the key, wherever its node is now and whichever clock dated it."""
 
+import asyncio
 import time
 
 import pytest
@@ -7,9 +8,11 @@ from msgspec.structs import replace
 
 from hypersum.control.calls.admin import Admin
 from hypersum.control.state import events
+from hypersum.errors import Denied
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
 from hypersum.protocol.messages import Join
+from hypersum.protocol.tokens import new_secret
 from tests.simulation.loop import simulate
 from tests.simulation.whole_nodes import Cluster
 
@@ -54,5 +57,22 @@ def test_so_is_a_key_that_its_node_no_longer_has(since):
         term.handle(events.Joined(Join(replace(term.state.members["3"], **since), False)))
         await Admin(term, "").revoke_machine(api.RevokeMachine("n3", int(time.time())))
         assert [g.token.created_s for g in term.state.view().grants if g.token.tap == "n3"] == [issued_s]
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("skew_s", [-FAST_S, FAST_S])
+@pytest.mark.parametrize("is_coordinator", [False, True])
+def test_a_token_expires_on_time_on_a_node_whose_clock_is_wrong(is_coordinator, skew_s):
+    async def scenario():
+        await (cluster := Cluster([], "aaaaa", Settings())).start_all()
+        host = cluster.host(await cluster.coordinator() if is_coordinator else cluster.members[-1])
+        await cluster.ask(api.CreateToken("ana", secret := new_secret("read"), "read", lifetime_s=100))
+        host.process.skew_s = skew_s
+        await asyncio.sleep(95)
+        assert host.process.context.run(host.node.follower.token, secret).name == "ana"
+        await asyncio.sleep(10)
+        with pytest.raises(Denied, match="has expired"):
+            host.process.context.run(host.node.follower.token, secret)
 
     simulate(scenario(), 0)

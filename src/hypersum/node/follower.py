@@ -24,6 +24,7 @@ from hypersum.node.signing import Signing, view_digest
 from hypersum.node.team_heartbeats import TeamHeartbeats
 from hypersum.node.tenure import is_elsewhere, since_s
 from hypersum.node.transport import Peers, first_answer
+from hypersum.periods import AGREE_S
 from hypersum.protocol import api
 from hypersum.protocol.config import DIGEST, ClusterConfig, host_of
 from hypersum.protocol.messages import Echo, GetView, Heartbeat, HeartbeatTeam, Join, Refusal, TeamEchoes
@@ -157,7 +158,7 @@ class Follower:
         """With a `digest`, return that one's token instead."""
         self.require_view()
         if token := self._grants.get(digest or token_digest(secret)):
-            if token.has_expired(time.time()):
+            if token.has_expired(self._now_s()):
                 raise Denied(f"the token {token.name!r} has expired: ask an admin for a new one")
             return token
         if not self.is_trusting:  # A tap that is denied stops for good, and its token may yet come back.
@@ -168,6 +169,12 @@ class Follower:
         if not self._knows_all_tokens():
             raise Unavailable(f"node {self.me.id} doesn't know the token, which may be new: try another node")
         raise Denied("the token is unknown or revoked: ask an admin for one (`hypersum token create`)")
+
+    def _now_s(self) -> float:
+        """Return the cluster's time. Its own clock is more exact if they agree, since a beat may be late."""
+        own_s, beat = time.time(), self.heartbeat
+        told_s = beat.clock_s + monotonic() - self.heard_s if beat and beat.clock_s else own_s
+        return own_s if abs(own_s - told_s) <= AGREE_S else told_s
 
     def _knows_all_tokens(self) -> bool:
         return self.has_followed(SURE_S)

@@ -105,6 +105,7 @@ class Heartbeat(Signed[Echo], frozen=True):
     hold: Hold = Hold.NONE
     owes_audit: bool = False  # Its term has yet to count the copies, or is making lost ones.
     table_waits: bool = False  # Its steps stand still: see `Tabler.stands_still`.
+    clock_s: float = 0  # The time that most machines agree on.
 
 
 class TeamEchoes(Struct, frozen=True):

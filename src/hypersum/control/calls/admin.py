@@ -9,11 +9,11 @@ from hypersum.control.calls.readers import Steps, one_step
 from hypersum.control.calls.signers import Signers
 from hypersum.control.calls.watchers import Watchers
 from hypersum.control.state import events
-from hypersum.control.state.clock import AGREE_S
 from hypersum.control.state.tables import FORMER_KEYS, TAPS_SET, under
 from hypersum.control.state.term import Term
 from hypersum.errors import Denied, HypersumError
 from hypersum.node.follower import first_digest
+from hypersum.periods import AGREE_S
 from hypersum.plan.receipt import Segment
 from hypersum.protocol import api
 from hypersum.protocol.tls_names import BACKDATE_S, key_host, plain_host

@@ -202,6 +202,7 @@ class Heartbeats:
             # A term looks for the signs of a close only once it has opened, which takes up to two beats.
             stands_back=state.stands_back or (self.beats < 2 and self._term.follower.stands_back),
             table_waits=self._term.table_waits(),
+            clock_s=self._term.now_s(),
             repair_share=self._term.repair_share,
             owed_share=self._term.owed_share,
             hold=self._term.hold(),

@@ -3,7 +3,8 @@
 from collections.abc import Collection
 from statistics import median_high, median_low
 
-AGREE_S = 60.0
+from hypersum.periods import AGREE_S
+
 FOLLOW_S = 2.0  # Reports take varying times to come, and following that would make time run backwards.
 
 
