@@ -64,6 +64,7 @@ The testers, reviewers and developers that it names were language models.
 | [changed-tests-table](changed-tests-table.md) | The same for the tests that changed with the table. Seven had lost some of their reach, and have it again |
 | [fault-runs](fault-runs.md) | Every run of those checks, with the ones that failed or were void |
 | [release-check](release-check.md) | Before 0.10.0, earlier faults' scripts, an upgrade from 0.9.0, every released format and three ways to install showed no loss or wrong answer |
+| [scripts-of-0.10.0](scripts-of-0.10.0.md) | Of 87 scripts that showed bugs of 0.10.0, 84 are right, eight of them as adapted copies |
 | [figures-of-0.5.0](figures-of-0.5.0.md) | The verdict on each target of 0.5.0, its comparison with 0.4.0, and the runs that the benchmarks leave out |
 | [figures-of-0.6.0](figures-of-0.6.0.md) | The benchmarks as 0.6.0 gave them: tiles, formats, live taps, drilling, skew, placement and 1,000 faults |
 | [cost-of-0.6.0](cost-of-0.6.0.md) | Two comparisons with 0.5.0, from before the last fixes |
