@@ -11,7 +11,7 @@ import pytest
 from hypersum.errors import Copy, Refused
 from hypersum.periods import start_s
 from hypersum.plan import guard, ledger, records
-from hypersum.store import pacing
+from hypersum.store import index, pacing
 from hypersum.work import proving
 from hypersum.work.intake import admit
 from tests.capture.forms import bulk
@@ -267,4 +267,21 @@ def test_a_slice_that_comes_after_other_small_files_still_makes_a_large_one_a_me
 
     monkeypatch.setattr(proving, "MOST_RANKS", most_ranks)
     large, sliced = packets(FEW, 5000, 10**6), []
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("is_overtaken", [False, True])
+def test_a_large_days_files_are_counted_before_its_deletion_unless_another_comes(is_overtaken, monkeypatch):
+    async def scenario(days):
+        for first in range(0, 3 * EACH, EACH):
+            await days.send(part(packets(FEW), slice(first, first + EACH)))
+        await days.index.count_files(DAYS[0])
+        if is_overtaken:
+            await days.send(part(packets(FEW), slice(3 * EACH, 4 * EACH)))
+        else:
+            monkeypatch.delattr(index, "lost_with")
+        days.index.delete(DAYS[0])
+        assert days.index.day(DAYS[0]).lost == {"a": (3 + is_overtaken, (3 + is_overtaken) * EACH)}
+
+    monkeypatch.setattr(index, "FILES_A_TURN", 2)
     with_days(scenario)

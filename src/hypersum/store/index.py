@@ -38,8 +38,10 @@ from hypersum.store.kept import Capture, KeptCaptures, captures_of
 from hypersum.store.pacing import STINT_S, Baton, Stints, paced
 
 PartReader = Callable[[Part], Awaitable[bytes]]
+_Files = tuple[dict[str, tuple[int, int]], dict[str, int]]  # As `Day.lost` and `Day.lost_digests`.
 
 MAX_OFFER_BYTES = MAX_COMMIT_BYTES - 2**19  # The rest is for the keys, and the journal's own record.
+FILES_A_TURN = 2000  # That a deletion counts.
 DAYS_A_TURN = 4  # Of one file, each of which has all its pieces packed again.
 ARCHIVE_RECEIPTS = 2000  # Fewer stay in the catalog as well as in a snapshot, until their captures expire.
 
@@ -88,6 +90,7 @@ class DayIndex:
         self._superseded: dict[str, list[tuple[float, list[Capture]]]] = {}
         self._kept: dict[str, KeptCaptures] = {}  # Of the loaded days that an audit has read.
         self._loading: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._counted_files: tuple[object, _Files] = None, ({}, {})  # With their day's `basis`.
         self._deciding = Baton()  # On an offer.
         self.reshared = Counter[str]()  # The rounds of each day that have changed what its receipts add.
 
@@ -462,12 +465,23 @@ class DayIndex:
             self.evict(name)
         self.put(day, [layout.resent_key(name, one.indexes[-1] + 1) for one in compactions])
 
+    async def count_files(self, name: str) -> None:
+        """Do the longest part of a large day's deletion beforehand, while the loop turns."""
+        if len(receipts := self._loaded_receipts(name)) > FILES_A_TURN:
+            self._counted_files = (
+                self.basis([name]),
+                await asyncio.to_thread(_files, self.day(name), receipts),
+            )
+
     def delete(self, name: str, now_s: float = 0) -> None:
         """Leave the tombstone, the last version's number and, if its ledger is loaded, what went with it."""
         day = (before := self.day(name)).after_deletion(self.tombstone(before), now_s)
         if self.loaded(name) and (before.lost is not None or not before.last_deletion):
-            lost = lost_with(before.lost or {}, receipts := self._loaded_receipts(name))
-            day = replace(day, lost=lost, lost_digests=digests_with(before.lost_digests, receipts))
+            basis, counted = self._counted_files
+            lost, digests = (
+                counted if basis == self.basis([name]) else _files(before, self._loaded_receipts(name))
+            )
+            day = replace(day, lost=lost, lost_digests=digests)
         self._empty(replace(day, lost_ends=ends_with(before.lost_ends, name, self._loaded_receipts(name))))
 
     def expire(self, name: str, entry: str, files: bytes = b"") -> None:
@@ -495,6 +509,10 @@ class DayIndex:
         if unread:
             prefixes += layout.shelves_prefix(name), *(key for key in unread if key != layout.day_key(name))
         self._stage([day], {}, prefixes)
+
+
+def _files(day: Day, receipts: Sequence[Receipt]) -> _Files:
+    return lost_with(day.lost or {}, receipts), digests_with(day.lost_digests, receipts)
 
 
 def _sharing(appends: Sequence[Segment]) -> list[Segment]:

@@ -174,6 +174,7 @@ class Losses:
         with suppress(HypersumError, TimeoutError):
             async with asyncio.timeout(LEDGER_S):
                 await self._index.ledger(day.day)
+        await self._index.count_files(day.day)
         if self._index.day(day.day) != day:
             raise Busy(f"{day.day} has changed while its receipts were read")
 
