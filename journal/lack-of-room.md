@@ -46,6 +46,21 @@ The reserve also [grows with the largest day's matrices](bugs/C162.md), where th
 The 5% is from a projection. A full day has about 2.7 TB of captures and 0.45 TB of matrices with all their copies, so its bytes are 1.4% of a week, and the repair after losing one node of four is 0.7%.
 It is a share of what the node holds, and not of its disk, so that `cluster up` still starts on a laptop that is 96% full.
 
+### What J316 and C162 have in common
+
+Captures wait for a table or for a matrix's copies, those wait for room, and only the captures could give it. No order of deletions ends that while the captures are all that can go, so the room must be kept beforehand, and it is kept only for published days.
+
+Three simulated disks of 1 MB were filled with one day's files until one was refused, at 0.05 to 1 s a file. A file was 2 to 6% of a disk, with up to a cell for each packet, and in half of the runs the table stood still meanwhile. Then the day was published. In a second set, full clusters of four and six nodes with one to three published days lost a node.
+
+| Still refusing uploads after 150 s | As it is | If published days give up their links' leaves when no capture can go |
+| --- | --- | --- |
+| Filled by one day, of 48 | 20 | 19 |
+| After a lost node, of 24 | 2 | 1 |
+
+Giving up the leaves was built, and dropped: it ends 2 waits of 22, and adds a way to delete. In 13 of the 20 the day couldn't even be published. We put that down, untraced, to files that no round had added, whose tiles need more than the reserve.
+What is left to try is to count that debt when a file is admitted. It needs rounds and tables to go on while the disks count as full, and the nodes to know their leaves' bytes sooner than an audit does. By projection the debt of a full-size backlog is a few hundred MB a node, against a reserve of 4 GiB, so it matters on small disks.
+[J450](bugs/J450.md) and [O706](bugs/O706.md) have other causes.
+
 ### A budget of bytes in place of all this
 
 "The oldest day's captures go while the recorded bytes exceed a budget" would delete some 700 lines, and no disk's report could delete anything. It was not built, since no default is right.

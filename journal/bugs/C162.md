@@ -14,7 +14,7 @@ Status: fixed while the copies that one node must gain of one day fit in 15% of 
 | Give that repair the whole reserve, and others none | Tried earlier, and stuck with three sizes of day. On large disks it only doubles the limit |
 | Keep half of a node's share free | Built. It is enough for four nodes without zones, but six in three zones stayed stuck, since one node took all the lost copies |
 | Let each node go by its own largest day | Not built. An open day would stop its own uploads sooner, with no capture to give up |
-| Delete published days' leaves | Not built. They can be made again, but need not be as large as the missing copies, nor on the same node |
+| Delete published days' leaves | [Built, and dropped](../lack-of-room.md#what-j316-and-c162-have-in-common). They need not be as large as the missing copies, nor on the same node |
 | No limit of 15% | Tried on four simulated nodes, with files of 30, 600 and 1,500 packets. The first stayed stuck, as its captures are far smaller than its matrices. The other two recover either way, but their uploads stopped with disks 60% full instead of 81%. So captures would go sooner, for a fault that may never come |
 
 - **What remains:** Beyond that limit the data is kept, uploads are refused, and `health` names the day. So it can be if the missing copies are larger than the node's share of all published captures, or if rounds had used the reserve before the loss. More room ends the wait, and so does `delete` of some whole day.

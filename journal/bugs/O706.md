@@ -5,6 +5,7 @@
 - **Promise:** docs/archive.md says that "a day that fails holds up no other". docs/placement.md has an upload that doesn't fit give up its parts, so that it crowds no other out.
 - **Cause:** `take_days_back` copies four days at once, and asks for no room first. `Cluster.put_blob` waits out status 507, while the lease keeps all that has been stored. By the code, no captures go early for a take-back, so a cluster that they keep full can't be mended until some are deleted by hand.
 - **Fix:** A day is begun only if it fits beside those under way, with all its copies and a quarter of the reserves to spare (`archive/room.py`). Otherwise it waits while holding nothing, and then fails. A day or a mending that fails ends its lease, so what it stored goes with the next audit.
-- **Not changed:** The room is summed over the disks. On uneven ones a write may still be refused, and is tried for 120 s as before. A fix is left to try: work out each node's share from the placement of the day's blobs. No captures go early for a take-back, so the message names `delete --captures`.
+- **Second fix:** The room was summed over the disks, so one large disk let a day begin that the others couldn't hold. It is now what fits with the copies on different nodes, machines and zones, among the nodes that take data. Writers pass over full slots, so no node's exact share is needed.
+- **Not changed:** In a cluster of over nine nodes, room may be scattered so that no group that a writer tries has enough. That write is tried for 120 s as before. No captures go early for a take-back, so the message names `delete --captures`.
 - **Cost:** A take-back reads the lists of tiles twice. One that would have fitted only in the last quarter of the reserves is now refused.
-- **Tests:** `tests/site/test_room_for_days.py`. The one with uneven disks is expected to fail.
+- **Tests:** `tests/site/test_room_for_days.py`. Uneven disks are tested on reports, and not on real nodes.

@@ -1,5 +1,6 @@
 """A day that can't be taken back leaves the disks to the taps, and to the days that can."""
 
+import re
 from unittest.mock import Mock, patch
 
 import numpy as np
@@ -75,12 +76,32 @@ def test_what_a_failed_day_has_stored_goes_at_once(archived, start_cluster):
     wait_for(lambda: not blobs_of(site, SMALL), "their deletion")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="O706: the disks' room is summed")
-def test_a_day_is_not_begun_if_only_one_disk_has_room_for_it_and_it_needs_three():
-    def report(free):
-        return api.NodeReport("disk", "boot", 0, free, False, (), 0, 0, 0, 0, spare_bytes=free)
-
-    reports = {"a": report(10**9), "b": report(10**6), "c": report(10**6)}
-    cluster = Mock(call=Mock(return_value=Mock(reports=reports, roster=Mock(down=()), copies=3)))
-    with patch("hypersum.archive.room.ROOM_S", 0), pytest.raises(DiskFull), Room(cluster).taking(10**8):
-        pass
+@pytest.mark.parametrize(
+    ("disks", "fitting_mb"),
+    [
+        ("a/1:1000 a/2:1 a/3:1", 1),
+        ("a/1:1000 a/2:1000 a/3:10 a/4:20", 30),
+        ("a/1:90 a/2:90 a/3:90 a/4:90", 120),
+        ("a/1:1000 a/1:1000 a/1:1000 a/2:10 a/3:10", 10),
+        ("a/1:1000 a/2:1000 a/3:1000 b/4:10 b/5:10", 20),
+        ("a/1:1000 a/1:1000 a/2:10 a/2:10", 20),
+        ("a/1:50 a/1:70", 50),
+    ],
+)
+def test_a_day_is_begun_only_if_its_copies_fit_on_different_disks_machines_and_zones(disks, fitting_mb):
+    """Each disk is given as zone/machine:MB (O706)."""
+    members, reports = [], {}
+    for node, disk in enumerate(disks.split()):
+        zone, machine, free_mb = re.split("[/:]", disk)
+        members.append(api.Member(str(node), f"{machine}:{node}", zone, 1))
+        free = int(free_mb) * 10**6
+        reports[str(node)] = api.NodeReport("disk", "boot", 0, free, False, (), 0, 0, 0, 0, spare_bytes=free)
+    status = Mock(
+        reports=reports, roster=api.Roster(tuple(members), frozenset()), copies=min(3, len(members))
+    )
+    room = Room(Mock(call=Mock(return_value=status)))
+    with patch("hypersum.archive.room.ROOM_S", 0):
+        with room.taking(fitting_mb * 10**6):
+            pass
+        with pytest.raises(DiskFull), room.taking(fitting_mb * 10**6 + 1):
+            pass

@@ -1,15 +1,18 @@
 """Begins to take a day back only if it fits. What one that doesn't has stored would stop the uploads."""
 
 import threading
-from collections.abc import Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from math import inf
+from operator import attrgetter
 from time import monotonic
 
 from hypersum.client.cluster import Cluster
 from hypersum.errors import DiskFull
 from hypersum.plan.stored import Ref
 from hypersum.protocol import api, volumes
+from hypersum.protocol.placement import Layout
 from hypersum.store.payload import TRAILER_BYTES
 
 ROOM_S = 30.0  # In this time a deleted day's blobs go, and so do old captures on full disks.
@@ -23,6 +26,18 @@ def stored_bytes(refs: Iterable[Ref]) -> int:
     return sum(ends.values()) + len(ends) * TRAILER_BYTES
 
 
+def _fitting(
+    rooms: Mapping[api.Member, float], place: Callable[[api.Member], str], most: int, count: int
+) -> float:
+    """Return how much fits `count` times, with at `most` so many copies in one place."""
+    sums = defaultdict[str, float](float)
+    for member, room in rooms.items():
+        sums[place(member)] += room
+    largest = sorted(sums.values(), reverse=True)
+    # However large the first places are, the others must take the rest of the copies.
+    return min(sum(largest[skipped:]) / left for skipped, left in enumerate(range(count, 0, -most)))
+
+
 class Room:
     """That of one run, whose days are copied side by side."""
 
@@ -31,11 +46,19 @@ class Room:
         self._under_way, self._give_up_s = 0, inf
 
     def _free_bytes(self) -> float:
-        """Return the size of the blobs that the disks could take with all their copies."""
+        """Return the size of the blobs that the disks could take, with their copies kept apart."""
         status = self._cluster.call(api.NODES_ONLY, busy_s=120)
         up = {node: report for node, report in status.reports.items() if node not in status.roster.down}
-        free, spare = (sum(shares(up).values()) for shares in (volumes.free_shares, volumes.spare_shares))
-        return (free - RESERVE_LEFT * (free - spare)) / max(1, status.copies)
+        layout = Layout(member for member in status.roster.members if member.id in up)
+        free, spare = volumes.free_shares(up), volumes.spare_shares(up)
+        rooms = {m: free[m.id] - RESERVE_LEFT * (free[m.id] - spare[m.id]) for m in layout.ring}
+        count = max(1, min(layout.copies, len(rooms)))
+        limits = {
+            "id": 1,
+            "machine": layout.machine_limits[0],
+            "zone": layout.zone_limit(count, striped=False),
+        }
+        return min(_fitting(rooms, attrgetter(place), most, count) for place, most in limits.items())
 
     @contextmanager
     def taking(self, size: int) -> Iterator[None]:
