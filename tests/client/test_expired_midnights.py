@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from hypersum.errors import ChainEnded, Refused
 from hypersum.periods import start_s
+from hypersum.plan.retracted import Retracted
 from hypersum.tap.disk.facts import IDLE_S
 from tests.client.copies import DAYS, with_days
 from tests.support.client.live import Capture
@@ -28,6 +29,8 @@ def part(first, end):
         ("deleted since", False),
         ("doubtful", False),
         ("only", False),
+        ("retracted and undone", False),
+        ("another retracted", True),
     ],
 )
 def test_an_append_needs_proof_that_the_expired_day_had_its_beginning(past, goes_on):
@@ -44,6 +47,11 @@ def test_an_append_needs_proof_that_the_expired_day_had_its_beginning(past, goes
         if past == "deleted since":
             await delete(days)
             await days.send(capture_at(DAYS[0], 0))
+        if "retracted" in past:
+            head = parent.head if "undone" in past else bytes(16)
+            days.index.retractions.take(
+                DAYS[0], [Retracted("id", "a", "name", head, b"", (b"",), 200, turn=2)]
+            )
         days.index.put(replace(days.index.day(DAYS[0]), doubtful=past == "doubtful"))
         days.index.expire(DAYS[0], "entry", b"")
         await days.index.commits.flush()

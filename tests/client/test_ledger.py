@@ -8,11 +8,13 @@ import sqlite3
 from contextlib import closing
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from hypersum.periods import DAY_S, start_s
 from hypersum.tap.book import DAYS, NOTES
+from hypersum.tap.days import Held
 from hypersum.tap.disk import mounts
 from hypersum.tap.disk.facts import IDLE_S
 from hypersum.tap.ledger import Ledger
@@ -208,3 +210,8 @@ def test_a_writer_that_waits_for_the_ledger_does_not_keep_the_other_from_finishi
         second.book.put(NOTES, "b", "yes")
         second.save()
     assert not notes and Ledger(second.path).book.tables[NOTES] == {"b": "yes"}
+
+
+def test_a_days_files_are_noted_as_release_0_11_0_reads_them():
+    """Its watcher may still run on the same ledger, and takes a longer row for damage."""
+    assert msgspec.json.encode(Held(1, 2, 3)) == b"[1,2,3,0,0,0,0,0]"

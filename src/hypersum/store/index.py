@@ -290,7 +290,7 @@ class DayIndex:
                 if count := identity_for_barring(offer, words):
                     return Verdict(wants_identity=count)
                 copy, barred = barring(offer, words)
-                require_parent(offer, self._ledgers, self.days)
+                require_parent(offer, self._ledgers, words)
                 away = self._passed_over(offer, names) | barred
                 if copy and all(name in away or self.day(name).off_site for name in names):
                     raise copy

@@ -31,7 +31,6 @@ class Held(NamedTuple):
     own_resent: int = 0  # How many of those were counted as this tap's loss.
     own_packets: int = 0  # Its lengths before those. What it has gained since must hide no other file's lack.
     length: int = 0  # As a deletion would count it. Appends that have only later days don't add to it.
-    head: str = ""  # Its `Sight.head`, unless an earlier release noted it.
 
     def made_up_for(self) -> "Held":
         return self._replace(
@@ -84,14 +83,15 @@ def _note_file(book: Book, day: str, file: File | None, ack: Ack, length: int) -
         earlier = ""  # Only its first packet was noted, and other files may begin with that.
     # One that is too short for a start may be the beginning of another. A long one's name doesn't show that.
     others = (
-        may_be_one(held.head, seen) if held.packets >= SHARED_START else other.startswith(name)
+        _may_begin_so(book, other.removeprefix(ack.head), seen)
+        if held.packets >= SHARED_START
+        else other.startswith(name)
         for other, held in files.items()
     )
     if not (earlier or ack.start) and files.keys() - {ack.head} and any(others):
         return False
     own = files.pop(earlier, None) or Held(0, life, NO_TIME)
     own = own._replace(first_us=(file.span_with(ack)[0] if file else 0) or own.first_us)
-    own = own._replace(head=max(seen, own.head, key=len))
     if ack.packets < own.packets or life < own.life:
         if life == own.life and length > own.length:  # A shorter copy may be the longest that this day has.
             book.put(LIVES, (day, ack.head), files | {earlier: own._replace(length=length)})
@@ -104,6 +104,12 @@ def _note_file(book: Book, day: str, file: File | None, ack: Ack, length: int) -
     )
     book.put(LIVES, (day, ack.head), files)
     return not earlier or held.resent > own.resent
+
+
+def _may_begin_so(book: Book, start: str, head: str) -> bool:
+    """Whether the file with this `start` may have this head. Only its record shows that it has another."""
+    heads = [file.sight.head for file in book.files.values() if start and file.sight.start.hex() == start]
+    return not heads or any(may_be_one(own, head) for own in heads)
 
 
 def _take_corrected(book: Book, day: str, first_us: int, ack: Ack) -> Held | None:

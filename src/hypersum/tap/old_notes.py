@@ -131,7 +131,7 @@ def _sent(notes: Notes, tap: str, tap_of: Callable[[Path], str], watcher: str) -
             elif len(row) == 3:
                 yield DAYS, parse_day(row[1]), bool(row[2])
             else:
-                held = msgspec.convert(row[3:], Held)
+                held = Held(*msgspec.convert(row[3:], list[int]))
                 yield LIVES, (parse_day(row[1]), row[2][:IDENTITY_DIGITS]), {row[2]: held}
     yield from ((NOTES, REOPENED, str(day)) for key, day in notes.decoded("reopened") if key == tap)
     spans = dict[tuple[int, str], dict[str, Any]]()
