@@ -45,6 +45,13 @@ def test_a_writer_that_holds_its_new_file_open_is_not_silent(two):
         assert two.names() == ["busy-1.pcap", "idle.pcap"]
 
 
+def test_a_writers_empty_file_shows_no_second_writer_beside_its_own_earlier_one(two):
+    bring(two, "busy-0.pcap", 310, 600)
+    with two.open("busy-1.pcap", covering(0, 1)[:24]):
+        two.wait(3 * IDLE_S)
+        assert "silent.pcap" in two.names()
+
+
 def test_a_server_that_still_holds_one_writers_last_file_open_shows_no_second(two):
     with two.open("busy-0.pcap", covering(310, 600)), two.open("busy-1.pcap", covering(600, 700)):
         two.wait(IDLE_S / 2)

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from hypersum.capture.sample import US
 from hypersum.periods import DAY_S
-from hypersum.tap.disk.facts import IDLE_S, LATE_S, day_at
+from hypersum.tap.disk.facts import AHEAD_S, IDLE_S, LATE_S, day_at
 from hypersum.tap.disk.listing import uncompressed_name
 from hypersum.tap.file import UNSENT, File, State
 from hypersum.tap.rotations import Span, all_writing_s, captures_in, may_be_latest, span_of
@@ -147,7 +147,8 @@ def _written(files: Collection[File], now_s: float) -> Iterator[Span]:
     def is_held(file: File) -> bool:
         return file.is_open and not uncompressed_name(file.path) and now_s - file.seen_s >= IDLE_S
 
-    yield from (Span(0, inf) for file in files if not file.sight.first_us and is_held(file))
+    for file in (file for file in files if not file.sight.first_us and is_held(file)):
+        yield Span(int(file.stamp.modified_s + AHEAD_S) * US, inf)  # Its writer's earlier files end by then.
     for forms in captures_in(files):
         span = span_of([replace(one, is_open=is_held(one)) if one.is_open else one for one in forms])
         yield span._replace(
