@@ -1,10 +1,13 @@
 """A flood is described without its victim's other traffic, and a lost table fails no hunt."""
 
 import os
+import tracemalloc
 
 import numpy as np
 import pytest
 
+from hypersum.analysis.hunt import measures
+from hypersum.analysis.hunt.measures import WIDTH, Profile
 from hypersum.analysis.reader import measured
 from hypersum.analysis.reader.store import open_source
 from hypersum.plan.pages import tiles_of
@@ -65,3 +68,16 @@ def test_a_day_whose_table_has_lost_a_tile_is_hunted_by_its_links(days, tmp_path
                     os.pwrite(file.fileno(), bytes(ref.size), ref.offset)
     assert ("flood", SERVER) in named(news(source, site=HOME, on_note=notes.append))
     assert sorted(note[:10] for note in notes if "its table can't be read" in note) == sorted(days)
+
+
+def test_a_kept_profile_holds_no_more_memory_than_its_length():
+    empty = Profile.joined([], 1)
+    profile = Profile(np.zeros((20_000, WIDTH), np.uint64), empty.cuts, empty.ends)
+    profile.compressed()
+    tracemalloc.start()
+    try:
+        kept = profile.compressed()
+        held = tracemalloc.take_snapshot().filter_traces([tracemalloc.Filter(True, measures.__file__)])
+    finally:
+        tracemalloc.stop()
+    assert len(kept) <= sum(trace.size for trace in held.traces) < len(kept) + 10_000

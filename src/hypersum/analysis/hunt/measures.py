@@ -256,7 +256,8 @@ class Profile(Struct, frozen=True, array_like=True):
         return self.records[first:end]
 
     def compressed(self) -> bytes:
-        return zstandard.ZstdCompressor(1, write_checksum=True).compress(pack(self))
+        """It is copied, since the library's result keeps the room that all its input would need."""
+        return bytes(memoryview(zstandard.ZstdCompressor(1, write_checksum=True).compress(pack(self))))
 
     @classmethod
     def expanded(cls, data: bytes) -> "Profile":
