@@ -671,3 +671,20 @@ A reader who wrote none of them went through every change to an existing test si
 
 - **A loss.** A run of `archive` took its new entry away after any failure to confirm it, a timeout too. A second run could meanwhile have let the day expire into that entry. Now only a finding takes it away. It still could if a third run, of another site, is deleting that day just then.
 - **A refusal.** A drill by service, opens or accepts failed if a late file replaced its version before the table came. So did any drill or `--tap` on a day with expired captures. They now read the later version.
+
+## Ten eased checks, read again
+
+A reader who had changed none of them read today's tests. Only the new test was tried with a planted fault. No fault run was changed.
+
+| Check | Verdict |
+| --- | --- |
+| The model of the counting rule | Strict again. It searches the rest of a file that begins with a counted one, so [K1020](bugs/K1020.md) can't pass |
+| `judge_copies` | Still weaker. A part that counts after its source passes if the source has expired, and no listing showed it kept beside the part. The history has no time of the expiry to go by |
+| `faults/lifetimes.py`, `faults/wire.py` | `wire.py` is sound: a copy that `send` turns away is a failure, and never an acknowledgement. Still weaker: the deliberate slices and merges go by the library, so only tests without faults demand that `send` leaves them out |
+| `faults/panels.py`, `silent_links`, `but_gaps` | Those still ignore caveats. `test_a_comparison_has_just_the_caveats_of_its_two_sides` now compares the console's exactly, without faults, and fails if one side's are dropped. `test_caveats.py` compares a folder's gaps exactly |
+| Repeats after 429 or 503, and waits for `health` | Still weaker. A needless refusal or a wrong first answer passes, unless it names a node's limit. The old checks failed on right answers after a stall |
+| `stalled_s`, and 500 s for 399 publications | As strict in a run without a stall of a second. Of its six uses, four drop their check after one, and two allow a term for each stalled second. The 500 s stand, and are no promised time |
+| Ten minutes for a command | That was a tester's own recorded check. `faults/wire.py` has allowed 180 s since it was written |
+| Quick tests' files in memory | Still so. Slow tests, and a plain `make test`, use a real disk |
+| Unmounted disks, and systemd | Partly restored. Some tests and fault runs now make real mounts where they may, and the others move folders. `systemd-analyze` reads the units, but no systemd has run them |
+| J309's test | Still narrower. A false claim by a key that has never followed the catalog is a strict expected failure, and without enrolled keys one still halts a cluster |

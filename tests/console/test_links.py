@@ -124,6 +124,18 @@ def test_compared_versions_are_named_in_their_columns_and_over_their_caveats(bro
     assert is_shown == [bool(texts(browser, f".side-notes:nth-of-type({n}) .caveat")) for n in (1, 2)]
 
 
+def test_a_comparison_has_just_the_caveats_of_its_two_sides(changing, tmp_path):
+    def told(day, against):
+        _, answer = changing.get("changes", day=day, against_day=against)
+        return sorted((one["day"], one["kind"], *one["taps"]) for one in answer.get("caveats", []))
+
+    before = told(DAY, FIRST)
+    build([write_captures(tmp_path / "late", {(BEFORE, 9): SCAN}, "late")], tmp_path / "store", jobs=1)
+    assert before == []
+    assert told(FIRST, BEFORE) == told(BEFORE, FIRST) == [(BEFORE, "gaps", "late")]
+    assert told(DAY, BEFORE) == [(BEFORE, "gaps", "late"), (DAY, "gaps", "late")]
+
+
 def test_a_version_of_an_earlier_day_that_is_gone_fails_only_the_findings(browser, running):
     sign_in(browser, running, f"day={DAY}&version={FIRST}:7,{DAY}:1")
     wait_for(browser, ".findings .failure", FIRST)
