@@ -30,7 +30,7 @@ They were weighed by reasoning, and against the histories in `tests/site/`. Only
 
 ## The rule
 
-- The catalog notes the digest of each manifest that it tells a run of, or takes back (`control/calls/archive_records.py`). No two matrices share one, in any history or archive.
+- The catalog notes the digest of each manifest that it tells a run of, or takes back (`control/state/archive_records.py`). No two matrices share one, in any history or archive.
 - `delete` of a day that has lost nothing *discards* those. With `--give-up`, or after a loss, it discards none. That settles 1 and 2.
 - They count as *replaced* once the new day is published by `publish`, or signed off by every listed tap, of which there must be one. A day that merely fell due replaces nothing, which settles 3. At first a rebuild counted too, and so did any sign-off where no tap was listed: 10 late packets then replaced 600, with no caveat.
 - Once a run has been told of the replacement, that stays so even if the replacement is deleted or given up. Otherwise a second archive went on serving the deleted day.

@@ -7,4 +7,4 @@ Status: fixed.
 - **Cause:** The deletion kept the expiry's tombstone, as `--give-up` does, so the restore saw none.
 - **Fix:** It gets a new one, like any deletion. `--give-up` still doesn't, since a copy that has come back is what its operator lacked.
 - **What failed:** With that alone, the restore offered the receipts that had come back again, and asked for `--without`. They now count as deleted.
-- **Test:** `test_an_expired_day_that_was_wrong_stays_deleted_though_the_other_history_took_it_back` in `tests/records/test_merged_take_backs.py`.
+- **Test:** `test_an_expired_day_that_was_wrong_stays_deleted_though_the_other_history_took_it_back` in `tests/records/test_merged_expiry.py`.

@@ -11,7 +11,7 @@ from types import SimpleNamespace
 import pytest
 
 from hypersum.client.cluster import Cluster
-from hypersum.control.calls.archive_records import KEPT_FOR_TAPS_S, Versions
+from hypersum.control.state.archive_records import KEPT_FOR_TAPS_S, Versions
 from hypersum.errors import Unavailable
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.manifest import Part

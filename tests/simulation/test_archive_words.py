@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from hypersum.control.calls import archive_records
+from hypersum.control.state import archive_records
 from hypersum.plan import records
 from hypersum.plan.day import Day, Snapshot
 from hypersum.plan.manifest import Part

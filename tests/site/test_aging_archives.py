@@ -8,7 +8,7 @@ import pytest
 import hypersum
 from hypersum.archive.objects import ArchiveFailure, BucketObjects, FolderObjects
 from hypersum.client import health
-from hypersum.control.calls import archive_records
+from hypersum.control.state import archive_records
 from hypersum.errors import HypersumError, NotFound
 from hypersum.protocol import api
 from tests.client.commands import cells_of, run

@@ -14,7 +14,7 @@ from hypersum.archive.choosing import choose, withdraw
 from hypersum.archive.leaving import withdraw_wrong
 from hypersum.archive.objects import ArchiveFailure, FolderObjects
 from hypersum.archive.reading import Archive, Undecided
-from hypersum.control.calls import archive_records
+from hypersum.control.state import archive_records
 from hypersum.errors import HypersumError, Refused
 from hypersum.plan import records
 from hypersum.plan.day import Day, Snapshot

@@ -13,7 +13,6 @@ from typing import Any, Protocol, TypeVar, cast
 
 from msgspec.structs import replace
 
-from hypersum.control.calls import archive_records
 from hypersum.control.calls.admin import Admin
 from hypersum.control.calls.archiving import Archiving
 from hypersum.control.calls.days import Days
@@ -34,6 +33,7 @@ from hypersum.control.restore.restored import RESTORING
 from hypersum.control.restore.startup import Opening
 from hypersum.control.rounds.scheduler import Rounds
 from hypersum.control.rounds.tabler import Tabler
+from hypersum.control.state import archive_records
 from hypersum.control.state.call_outcomes import DECIDED, Decisions
 from hypersum.control.state.events import Late
 from hypersum.control.state.incomplete_days import DOUBT, Doubts

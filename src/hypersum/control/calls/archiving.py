@@ -7,10 +7,10 @@ from msgspec.structs import replace
 from hypersum.archive.entries import Entry
 from hypersum.control.audit.copy_check import require_roots
 from hypersum.control.audit.findings import Redundancy
-from hypersum.control.calls.archive_records import HOME, Runs, Versions
 from hypersum.control.calls.days import allowed_silences
 from hypersum.control.calls.readers import Steps, each, page
 from hypersum.control.rounds.scheduler import Rounds
+from hypersum.control.state.archive_records import HOME, Runs, Versions
 from hypersum.control.state.incomplete_days import Doubts
 from hypersum.control.state.tables import TAPS_SET
 from hypersum.control.state.term import Term

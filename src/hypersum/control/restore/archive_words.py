@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from msgspec import DecodeError
 
-from hypersum.control.calls.archive_records import HOME, RUNS, VERSIONS, joined_runs, joined_versions
+from hypersum.control.state.archive_records import HOME, RUNS, VERSIONS, joined_runs, joined_versions
 from hypersum.plan import records
 from hypersum.plan.day import Day
 from hypersum.store import layout
