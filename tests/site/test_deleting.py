@@ -167,6 +167,25 @@ def test_it_names_a_later_version_that_a_site_which_has_gone_back_never_had(site
     assert cells_of(site.store, DAY) == cells
 
 
+def test_a_new_site_gets_a_home_and_the_right_days_and_is_told_what_its_deletion_leaves(
+    start_cluster, site, home, tmp_path
+):
+    cells = site.send(DAY, 1)
+    site.send(NEXT, 1)
+    cron(site, home)
+    delete(site, "--wrong", days=NEXT)
+    new = Site(start_cluster)
+    run("archive", "all", "--to", tmp_path / "own", "--expire-here", "--store", new.store)
+    assert new.call(api.GetHome()).place == str(tmp_path / "own")
+    back = run("archive", "all", "--from", home, "--store", new.store)
+    assert f"{NEXT} has been withdrawn" in back.err and "already" not in back.out
+    run("archive", NEXT, "--from", home, "--store", new.store, code=1)
+    assert "came from an archive that wasn't told" in delete(new, "--wrong").err
+    assert cells_of(home, DAY) == cells
+    cron(new, home)
+    assert Archive(home).is_withdrawn(DAY)
+
+
 def test_but_it_writes_in_no_other_users_folder(site, home):
     site.send(DAY, 1)
     cron(site, home)

@@ -81,7 +81,8 @@ def copy_days(
     known = [day for day, one in held.items() if one.version or one.off_site]
     doubted = {day for day in entries if archive.may_be_refused(day) or (day in held and held[day].wrong)}
     known += entries if check else doubted
-    if not (asked := {day for day in for_room or known if first <= day <= last}):
+    asked = {day for day in for_room or known if first <= day <= last}
+    if not (asked or (expire_here and days == "all")):  # A new cluster may be given its home.
         raise NoSuchDay(f"no published day matches {days}: see `hypersum days`")
     expiry = Expiry(cluster, archive, held.values(), here=expire_here, age_rule_days=age_rule_days)
     if last_known := max(filter(None, map(entry_of, held.values())), default=None):

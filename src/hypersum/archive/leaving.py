@@ -72,16 +72,18 @@ def days_to_withdraw(cluster: Cluster, text: str) -> list[str]:
 class Withdrawal(NamedTuple):
     failures: dict[str, HypersumError]  # By place.
     standing: list[tuple[str, str]]  # Each day, with a life of it that is no version of the deleted one.
+    found: set[str]  # The days that some archive which was told has.
 
 
 def withdraw_wrong(cluster: Cluster, home: api.Home | None, days: Collection[str]) -> Withdrawal:
     """Tell each archive that these days were wrong, as its next run would."""
-    others, names, done = cluster.call(api.ListArchives(), busy_s=120), set(days), Withdrawal({}, [])
+    others, names, done = cluster.call(api.ListArchives(), busy_s=120), set(days), Withdrawal({}, [], set())
     places = [home.place, *others] if home else others
     held = {day.day: day for day in held_days(cluster) if day.day in names} if places else {}
     for place in places:
         try:
             _withdraw(archive := _opened(home) if home and place == home.place else _other(place), held)
+            done.found.update(filter(archive.entries_of, held))
             left = (one for day in held for one in archive.standing(archive.entries_of(day)))
             done.standing.extend((one.day, archive.life_text(one)) for one in left)
         except HypersumError as error:

@@ -62,6 +62,9 @@ def take_days_back(cluster: Cluster, days: str, archive: Archive) -> Iterator[Ou
 
     def work(outcome: Outcome, pool: Executor) -> None:
         day = held.get(outcome.day) or api.HeldDay(outcome.day)
+        if first != last and not (day.version or day.off_site) and archive.is_withdrawn(day.day):
+            outcome.undecided = f"{day.day} has been withdrawn as wrong, so it is left out"
+            return
         known = day.version and with_archived_caveats(archive, day, archive.all_entries()[day.day])
         if known and known != day.version:
             cluster.call(api.TakeCaveats(day.day, known), busy_s=120)

@@ -129,7 +129,8 @@ def _tell(outcomes: Iterable["Outcome"], *, copies: bool, as_json: bool) -> None
         done += [f"set aside the deleted life {life}" for life in outcome.set_aside]
         done += [f"stays in the cluster, since {outcome.stays}"] * bool(outcome.stays)
         failed += bool(outcome.error)
-        unchanged += not (done or outcome.error or outcome.elsewhere or outcome.aged_out)
+        is_absent = outcome.elsewhere or outcome.aged_out or (outcome.undecided and not copies)
+        unchanged += not (done or outcome.error or is_absent)
         elsewhere += [outcome.day] * outcome.elsewhere
         if as_json:
             print_json(outcome)

@@ -73,7 +73,12 @@ def delete(
     if wrong and not dry_run:
         from hypersum.archive.leaving import withdraw_wrong
 
-        unheard, standing = withdraw_wrong(cluster, home, days)
+        unheard, standing, found = withdraw_wrong(cluster, home, days)
+        if foreign := sorted(one for one, part in parts.items() if part.taken_back_days and one not in found):
+            note(
+                f"{count_text(len(foreign), 'day')}, first {foreign[0]}, came from an archive that wasn't "
+                "told, and still serves that: run `hypersum archive` to it, or `--withdraw` there"
+            )
         for name, life in standing:
             note(
                 f"{life} still stands for {name}. "

@@ -158,7 +158,7 @@ class Archiving:
             self._versions.note_deleted(before, is_wrong=call.wrong)
             if call.wrong:  # Its taps may be wrong too, so the next day isn't to miss them.
                 self._index.put(replace(self._index.day(call.day), unlisted_senders=()))
-        return replace(deletion, expiring_days=int(expires))
+        return replace(deletion, expiring_days=int(expires), taken_back_days=int(bool(before.taken_from)))
 
     async def take_taps(self, call: api.TakeTaps) -> list[api.Tap]:
         term = self._term

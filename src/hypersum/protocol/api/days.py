@@ -104,6 +104,7 @@ class Deletion(Struct, frozen=True):
     matrix_bytes: int
     unmeasured_days: int = 0  # No audit has found their sizes yet, as just after a restore.
     expiring_days: int = 0  # They go only into the home archive, so only a dry run counts any.
+    taken_back_days: int = 0  # They had come from an archive.
 
 
 class LostCapture(Struct, frozen=True):
