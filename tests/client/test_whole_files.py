@@ -376,3 +376,14 @@ def test_a_slice_is_a_copy_though_another_tap_has_filled_a_day_of_its_source_aga
 
     packets = link(1200, start_us=MIDNIGHT_US - 60 * US)
     with_days(scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L1004: a run must lie wholly in one day")
+def test_appends_that_each_have_a_stray_are_compacted():
+    async def scenario(days):
+        await follow(days, packets, 101)
+        await days.compact(DAYS[0], lambda first, last: wire.pcap(packets[first.first : last.end]))
+        assert len((await days.index.ledger(DAYS[0])).real_from(0)) < 3
+
+    packets = [one for first in range(0, 1200, 100) for one in (*link(1200)[first : first + 100], ARP)]
+    with_days(scenario)

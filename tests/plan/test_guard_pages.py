@@ -209,7 +209,15 @@ def test_a_verdict_holds_for_the_day_as_it_is_after_the_last_page(change):
     with_days(scenario)
 
 
-def test_a_large_file_is_counted_while_small_ones_of_its_time_keep_coming():
+TOO_FEW_RANKS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Z1103: as for 500 million packets"
+)
+
+
+@pytest.mark.parametrize("most_ranks", [proving.MOST_RANKS, pytest.param(100, marks=TOO_FEW_RANKS)])
+def test_a_large_file_is_counted_while_small_ones_of_its_time_keep_coming(most_ranks, monkeypatch):
+    monkeypatch.setattr(proving, "MOST_RANKS", most_ranks)
+
     async def scenario(days):
         async def offer(one):
             assert len(days.files) < 6
