@@ -9,7 +9,7 @@ from hypersum.errors import CopiedAppend, Copy, Refused
 from hypersum.plan.guard import Guard
 from tests.capture import wire
 from tests.client.copies import DAYS, with_days
-from tests.support.client.links import NOON_US, US, follow, link, merged, watch
+from tests.support.client.links import ARP, NOON_US, US, follow, link, merged, watch
 
 BEGINNING, LATER = link(200, 5, NOON_US - 60 * US, 20), link(200, 6, NOON_US + 200 * US, 20)
 SOURCE, FRESH = link(1200), link(1200, 1)
@@ -137,6 +137,27 @@ def test_files_that_are_joined_end_to_end_count_nothing_twice_whatever_their_hou
         await require_all(days, source, before[:1000])
 
     source, before = END_TO_END[name]
+    with_days(scenario)
+
+
+@pytest.mark.parametrize("tap", ["a", "b"])
+@pytest.mark.parametrize("count", [60, 160])
+@pytest.mark.parametrize(
+    "stray", [ARP, ARP._replace(time_us=NOON_US - 5 * 3600 * US)], ids=["filler", "early"]
+)
+@pytest.mark.parametrize("ends", [[150], [150, 500, 1000]], ids=["in its last append", "in several"])
+def test_a_merge_counts_nothing_twice_though_its_first_append_had_the_other_files_stray(
+    ends, stray, count, tap
+):
+    """H1309"""
+
+    async def scenario(days):
+        await days.send(wire.pcap([stray, *source]), tap=tap if count < 100 else "a")
+        with pytest.raises(Refused, match="it has every packet of"):
+            await watch(days, tap, [stray, *merged(source, FRESH)], ends)
+        await require_all(days, [stray, *source], [stray, *FRESH[:149]])
+
+    source = link(count, 0, NOON_US + 30 * US, 50)
     with_days(scenario)
 
 

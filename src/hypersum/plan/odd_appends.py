@@ -65,7 +65,7 @@ def is_odd(append: Segment, hours: Iterable[HourCount], ledger: Ledger, listed_t
     is_listed = tap in listed_taps
     for hour in hours:
         for other, first_s in ledger.settled_at(hour):
-            if other.begins_like(append) if other.tap == tap else is_listed and other.tap in listed_taps:
+            if other.chain == append.chain if other.tap == tap else is_listed and other.tap in listed_taps:
                 continue
             if other.tap != tap and lowest and lowest in other.marks:
                 return True
