@@ -2,9 +2,7 @@
 
 import asyncio
 import contextlib
-import os
 from functools import partial
-from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
 
@@ -44,36 +42,19 @@ class Links:
 
 
 class BadLink:
-    """The members' traffic, of which none passes between the two that are `apart`."""
+    """Two members that are `apart` take no calls. Each still calls the others, which serves both ways."""
 
-    def __init__(self, rig):
-        self.rig, self.apart = rig, set()
-
-    def caller(self, port):
-        rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
-        sockets = {f"socket:[{row[9]}]" for row in rows if row[1].endswith(f":{port:04X}")}
-        members = {group: member for member, group in list(self.rig.pids.items())}
-        for process in Path("/proc").glob("[0-9]*"):
-            with contextlib.suppress(OSError):
-                for link in (
-                    process.glob("fd/*") if (group := os.getpgid(int(process.name))) in members else ()
-                ):
-                    with contextlib.suppress(OSError):
-                        if str(link.readlink()) in sockets:
-                            return members[group]
-        return None
+    apart = frozenset()
 
     async def carry(self, member, port, reader, writer):
         async def copy(source, target):
             with contextlib.suppress(OSError), contextlib.closing(target):
-                while (data := await source.read(2**16)) and ends != self.apart and None not in ends:
+                while (data := await source.read(2**16)) and member not in self.apart:
                     target.write(data)
 
         with contextlib.suppress(OSError), contextlib.closing(writer):
             answers, requests = await asyncio.open_connection(BEHIND, port)
-            with contextlib.closing(requests):
-                ends = {member, await asyncio.to_thread(self.caller, writer.get_extra_info("peername")[1])}
-                await asyncio.gather(copy(reader, requests), copy(answers, writer))
+            await asyncio.gather(copy(reader, requests), copy(answers, writer))
 
 
 @contextlib.asynccontextmanager
@@ -84,7 +65,7 @@ async def writing_behind(links, rig):
     ]
     moved = f"$(echo $word | sed '/^--listen-peer/s/{HOST}/{BEHIND}/')"
     rig.wrap_etcd(f'for word; do shift; set -- "$@" "{moved}"; done')
-    rig.start(0, 1, 2)
+    rig.start(*range(len(ports)))
     async with contextlib.aclosing(Writer(rig.catalog())) as writer:
         await writer.check(rig)
         yield writer
@@ -99,7 +80,7 @@ def test_a_restarted_member_takes_the_place_of_one_that_a_bad_link_cuts_off(tmp_
     """H703. With a follower, one of the others lacks many commits, and must be the one that gives way."""
 
     async def scenario(rig):
-        async with writing_behind(link := BadLink(rig), rig) as writer:
+        async with writing_behind(link := BadLink(), rig) as writer:
             third = (await rig.leader() + (restarted == "a follower")) % 3
             link.apart = {0, 1, 2} - {third}
             await writer.more(40)
@@ -109,10 +90,41 @@ def test_a_restarted_member_takes_the_place_of_one_that_a_bad_link_cuts_off(tmp_
             await writer.more(20)
             [gone] = (member for member in range(3) if "gives way to a member that" in rig.log(member))
             assert revisions[gone] < min(revisions.values()) + 20  # Each record may be a moment behind.
+            # It votes again, so the loss of the other needs no partial start (J1302).
+            await until(lambda: "starting etcd" in rig.log(gone).rpartition("gives way to a member")[2])
+            assert "starting etcd, cold" in rig.log(gone).rpartition("gives way")[2]  # With no hand-over.
+            rig.kill(*link.apart - {gone})
+            await writer.more(20)
+            assert not rig.progress(third).partial_starts
+            rig.start(*link.apart - {gone})
             link.apart = set()
             await writer.check(rig)
 
     with Rig(tmp_path) as rig:
+        asyncio.run(scenario(rig))
+
+
+@needs_etcd
+@pytest.mark.slow
+def test_members_join_though_no_follower_can_win_their_hand_over(tmp_path):
+    """J1303."""
+
+    async def scenario(rig):
+        async with writing_behind(link := BadLink(), rig) as writer:
+            await until(
+                lambda: all(rig.progress(member).listed_at for member in range(5))
+            )  # All have served.
+            others = sorted({*range(5)} - {await rig.leader()})
+            rig.kill(*others[2:])
+            link.apart = set(others[:2])
+            await writer.more(20)
+            rig.start(*others[2:])
+            for member in others[2:]:
+                await rig.read(member, "n/")
+            link.apart = set()
+            await writer.check(rig)
+
+    with Rig(tmp_path, 5) as rig:
         asyncio.run(scenario(rig))
 
 

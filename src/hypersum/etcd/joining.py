@@ -6,6 +6,7 @@ A member that is new to the cluster enters as a learner, and gets its vote once 
 
 import asyncio
 import random
+from contextlib import suppress
 
 from hypersum.errors import Unavailable
 from hypersum.etcd.gate import Advert
@@ -76,4 +77,6 @@ async def _move_leadership(members: Members, others: list[ListedMember]) -> None
     if not leaders or not followers:
         raise Unavailable("too few members answer for the leader to hand over")
     target = {"targetID": random.choice(followers)}
-    await members.post(leaders[0], "maintenance/transfer-leadership", target, Json, WRITE_S)
+    # Over a bad link the follower can't win. The old leader's new term then does as well.
+    with suppress(Unavailable):
+        await members.post(leaders[0], "maintenance/transfer-leadership", target, Json, WRITE_S)

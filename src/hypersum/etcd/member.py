@@ -115,7 +115,7 @@ class EtcdMember:
         self._listed_at = 0  # The same.
         self._branches: tuple[str, ...] = ()  # Its folder's, and those that etcd has named since.
         self._failures = 0  # In a row.
-        self._has_given_way = False  # To a member at the gate, which must now start before this one.
+        self._has_given_way = False  # To a member at the gate, since when etcd hasn't run.
         self._backoff_s = 0.0  # Grows with each failure, until etcd is found sound.
 
     def is_slow(self, address: str) -> bool:
@@ -174,6 +174,7 @@ class EtcdMember:
             progress = replace(progress, revision=self._at_gate.revision)
         else:
             way = Start("" if progress.founding else secrets.token_hex(8))
+        has_served, self._has_given_way = self._has_given_way and isinstance(way, Start), False
         start, peer_urls = (way, None) if isinstance(way, Start) else (Start(), way.peer_urls)
         flags = etcd_process.flags(
             self._config, self._me, self._folder, self._identity, founding=start.founding, peer_urls=peer_urls
@@ -199,7 +200,7 @@ class EtcdMember:
             ended = asyncio.Event()
             group.create_task(self._keep_recording(ended, version))
             stalled = group.create_task(upkeep.until_stalled(self._members, self._can_be_spared))
-            failure = await self._watch(process, stalled, joins=bool(peer_urls))
+            failure = await self._watch(process, stalled, joins=bool(peer_urls), has_served=has_served)
             stalled.cancel()
             ended.set()
         return failure
@@ -235,7 +236,7 @@ class EtcdMember:
         members, self._at_gate, self._has_workers = self._members, progress, False
         members.moved.clear()
         is_inspected = False
-        is_last, self._has_given_way = self._failures > 0 or self._has_given_way, False
+        is_last = self._failures > 0 or self._has_given_way
         waiting = Advert("waiting", secrets.token_hex(8), progress, is_last, peer_url=self._peer_url)
         # Each join moves the leadership, so a member that keeps failing would disturb the others.
         join_at = monotonic() + (self._backoff_s if self._failures else 0)
@@ -279,7 +280,7 @@ class EtcdMember:
             await asyncio.to_thread(self._record, progress)
             self._at_gate = replace(self._at_gate, revision=found)
 
-    async def _join(self, serving: dict[str, Status], adverts: list[Advert | None]) -> Behind:
+    async def _join(self, serving: dict[str, Status], adverts: list[Advert | None]) -> Start | Behind:
         for member, advert in zip(self._config.etcd_members, adverts, strict=True):
             if (
                 (via := etcd_process.client_address(member)) in serving
@@ -289,8 +290,14 @@ class EtcdMember:
                 await self._require_right_folder(founding := advert.progress.founding)
                 self._advert = Advert()  # No cold start may count on this member's staying out.
                 last = max(_running(adverts, founding), key=lambda p: (p.partial_starts, len(p.branches)))
-                peer_urls = await joining.prepare(self._members, via)
-                return Behind(founding, last.partial_starts, last.branches, peer_urls)
+                way = Behind(founding, last.partial_starts, last.branches, {})
+                if (
+                    self._has_given_way
+                    and founding == self._at_gate.founding
+                    and way.continues(self._at_gate)
+                ):
+                    return Start()  # It has forgotten nothing, and its link may allow no hand-over.
+                return replace(way, peer_urls=await joining.prepare(self._members, via))
         raise Unavailable("their nodes don't answer")
 
     async def _require_right_folder(self, founding: str) -> None:
@@ -382,12 +389,14 @@ class EtcdMember:
         return running > gate.majority(self._named)
 
     async def _watch(
-        self, process: subprocess.Popen[bytes], stalled: asyncio.Task[None], *, joins: bool
+        self, process: subprocess.Popen[bytes], stalled: asyncio.Task[None], *, joins: bool, has_served: bool
     ) -> str:
-        """Return how etcd failed, or nothing if it should only be started again."""
+        """Return how etcd failed, or nothing if it should only be started again.
+
+        Until it `has_served`, it may lack a leader only because it is slow to start.
+        """
         members = self._members
         led_at = excused_at = audit_at = room_at = count_at = lead_at = monotonic()
-        has_served = False  # Until then it may only be slow to start.
         while process.poll() is None:
             await asyncio.sleep(WATCH_POLL_S)
             if stalled.done():
