@@ -120,3 +120,35 @@ def test_an_upload_on_a_worker_that_has_lost_its_link_to_the_coordinator_ends_so
         assert done
 
     simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J1304: only reads have a way round")
+def test_a_blob_is_saved_without_a_wait_once_its_writer_has_met_the_bad_link():
+    async def scenario():
+        cluster = await started(12, machine_of=lambda at: f"m{at // 4}")
+        near, far = cluster.members[4:8], cluster.members[8:]
+        cluster.dropped, host = links(near, far) | links(far, near), cluster.host(near[0])
+        await host.process.spawn(host.node.storage.save(BLOB, DATA, durable=True))
+        saving = host.process.spawn(host.node.storage.save(f"{BLOB}b", DATA, durable=True))
+        done, _ = await asyncio.wait([saving], timeout=SUSPECT_S)
+        saving.cancel()
+        assert done
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="J1305: most of the team answers its relay")
+def test_nodes_that_only_their_relays_machine_cannot_reach_stay_up():
+    async def scenario():
+        cluster = await started(TEAM + 8, machine_of=lambda at: f"m{at // 4}")
+        [coordinator], last = coordinators(cluster).values(), cluster.members[-4:]
+        via = cluster.host(last[-1]).node.follower.heartbeat.via
+        [relay] = (member for member in cluster.members if member.address == via)
+        first = [member for member in cluster.members if member.machine == relay.machine]
+        if relay in last:
+            pytest.fail("the relay is on the machine that is to be cut off")
+        cluster.dropped = links(first, last) | links(last, first)
+        await asyncio.sleep(30)
+        assert not coordinator.state.down
+
+    simulate(scenario(), 0)

@@ -26,6 +26,7 @@ from hypersum.protocol.tokens import limited_form
 READ_BYTES = 1 << 20
 MAX_IDLE = 128  # Connections. Each takes 0.3 to 1 MiB of its node, and a thousand senders may use that node.
 _RTT_AT = 148  # Of `tcpi_min_rtt` in Linux's `struct tcp_info`.
+_HAS_EXPIRED = 10  # Among the results of OpenSSL's checks of a certificate.
 
 
 class Unreachable(Unavailable):
@@ -34,9 +35,6 @@ class Unreachable(Unavailable):
 
 class Untrusted(HypersumError):
     """A node's certificate has expired, or is another cluster's."""
-
-
-_HAS_EXPIRED = 10  # Among the results of OpenSSL's checks of a certificate.
 
 
 class Failure(msgspec.Struct):
