@@ -5,7 +5,7 @@ Status: fixed wherever the machine holds a sign of the right disk. Three cases h
 - **Found by** the project's own review: see [empty-disks](../empty-disks.md).
 - **How it showed:** The folder took copies, which the right disk hid once it was mounted. An audit makes them again, so a file is lost only if all its copies were on such folders.
 - **Cause:** Only the catalog was asked, and it knows no folder before a node's first start under 0.11.0. And a folder was known by its time of birth alone, which `mkfs` gives in whole seconds.
-- **Fix:** A node doesn't start at or below a mount point of `/etc/fstab` that has nothing mounted (`node/seat.py`). The manual has every data disk listed there. That ends both first starts, on older data and on an empty folder, under any supervisor and with `nofail`.
+- **Fix:** A node doesn't start at or below a mount point of `/etc/fstab` that has nothing mounted, there or deeper (`node/seat.py`). The manual has every data disk listed there. That ends both first starts, on older data and on an empty folder, under any supervisor and with `nofail`.
   A folder that is dated in whole seconds is also known by its file system's UUID, which Linux gives from 6.9 (`node/tenure.py`). A folder that was listed without one needs no word.
 - **Cost:** A node that is meant to run without a disk that is still listed needs that line taken out. A node with a missing mount of `/etc/fstab` shows as down, and not as `empty-disk`.
 - **Tests:** `test_no_node_starts_without_a_mount_that_its_machine_lists`, `test_a_node_leaves_a_bare_mount_point_of_its_fstab_untouched` and `test_a_copy_onto_a_disk_that_was_formatted_in_the_same_second_takes_nothing`. Two real ext4 images of one second, bare and bound as systemd binds them, were tried by hand.

@@ -4,14 +4,15 @@ import asyncio
 import contextlib
 from functools import partial
 from types import SimpleNamespace
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
 from hypersum.deploy.local_processes import HOST
 from hypersum.errors import Unavailable
-from hypersum.etcd import upkeep
+from hypersum.etcd import joining, upkeep
 from hypersum.etcd.members import Status
+from hypersum.protocol.config import Control
 from hypersum.store.etcd import EtcdCatalog, Gateway, Header
 from tests.ops.etcd_rig import Rig, Writer, needs_etcd, until
 from tests.simulation.loop import simulate
@@ -104,28 +105,24 @@ def test_a_restarted_member_takes_the_place_of_one_that_a_bad_link_cuts_off(tmp_
         asyncio.run(scenario(rig))
 
 
-@needs_etcd
-@pytest.mark.slow
-def test_members_join_though_no_follower_can_win_their_hand_over(tmp_path):
+@pytest.mark.parametrize("term_after", [2, 3])
+def test_after_a_hand_over_that_nobody_wins_a_member_joins_only_in_a_new_term(term_after):
     """J1303."""
-
-    async def scenario(rig):
-        async with writing_behind(link := BadLink(), rig) as writer:
-            await until(
-                lambda: all(rig.progress(member).listed_at for member in range(5))
-            )  # All have served.
-            others = sorted({*range(5)} - {await rig.leader()})
-            rig.kill(*others[2:])
-            link.apart = set(others[:2])
-            await writer.more(20)
-            rig.start(*others[2:])
-            for member in others[2:]:
-                await rig.read(member, "n/")
-            link.apart = set()
-            await writer.check(rig)
-
-    with Rig(tmp_path, 5) as rig:
-        asyncio.run(scenario(rig))
+    replies = [Header(raft_term=2), Unavailable("no answer to the hand-over"), Header(raft_term=term_after)]
+    members = SimpleNamespace(
+        post=AsyncMock(
+            side_effect=[SimpleNamespace(header=r) if isinstance(r, Header) else r for r in replies]
+        ),
+        serving=AsyncMock(return_value={str(n): Status(Header(member_id=n), leader=1) for n in (1, 2)}),
+        config=SimpleNamespace(etcd_members=[Control("0", "host:1", 2, 3)]),
+        me=0,
+    )
+    refusal = (
+        pytest.raises(Unavailable, match="hasn't changed") if term_after == 2 else contextlib.nullcontext()
+    )
+    with patch.object(joining, "_take_place", AsyncMock(return_value=[])), refusal:
+        asyncio.run(joining.prepare(members, "via"))
+    assert members.post.await_count == len(replies)
 
 
 @needs_etcd

@@ -97,6 +97,8 @@ def test_a_node_leaves_a_bare_mount_point_of_its_fstab_untouched(start_cluster, 
     finally:
         stop([pid])
     assert f"lists a disk at {node.dir}, which isn't mounted" in node.log.read_text()
+    declaring = [sys.executable, "-c", script, "cluster", "new-disk", node.dir, "--used"]
+    assert "isn't mounted" in subprocess.run(declaring, capture_output=True, text=True).stderr
     assert {path: path.stat().st_mtime_ns for path in Path(node.dir).rglob("*")} == before
 
 

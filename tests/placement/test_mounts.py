@@ -1,9 +1,10 @@
 """A folder that lacks its mount never serves, whatever lies in it."""
 
 import asyncio
+import errno
 import shutil
 from contextlib import nullcontext
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 
@@ -146,7 +147,12 @@ def test_a_folder_lies_deeper_without_its_mount(tmp_path, mounted, bare):
         ("UUID=1\t{}/  ext4 nofail,noauto 0 2", [], False),
         ("UUID=1 {}/data ext4 defaults", [], False),
         ("UUID=1 {} ext4 defaults", ["{0} {0}"], False),  # As systemd binds it.
-        ("UUID=1 {} ext4 defaults", ["/ {}/data"], False),
+        ("UUID=1 {} ext4 defaults", ["/ {}/data"], True),  # It lies on a disk of its own.
+        ("UUID=1 {} ext4 defaults", ["{0}/data {0}/data"], False),
+        ("UUID=1 {1}/link ext4 defaults", [], False),
+        ("server:/x {} nfs defaults", [], False),
+        ("UUID=1 {1}/b ext4 nofail\n{1}/b {0} none bind", ["{1}/b {0}"], False),
+        ("UUID=1 {1}/b ext4 nofail\n{1}/b {0} none bind", ["/ {1}/b", "/ {0}"], True),
         ("UUID=1 {} ext4 defaults", ["/ {}"], True),
         ("UUID=1 {} ext4 defaults", ["/ {}", "/data {}/data"], True),
         ("/srv/big {} none bind", ["/srv/big {}"], True),
@@ -158,15 +164,31 @@ def test_a_folder_lies_deeper_without_its_mount(tmp_path, mounted, bare):
 @pytest.mark.parametrize("by", ["a disk", "link"])
 def test_no_node_starts_without_a_mount_that_its_machine_lists(tmp_path, listed, mounts, may_start, by):
     """It needs no catalog, so it holds at a first start too (N1203)."""
-    (point := tmp_path / "a disk").mkdir()
+    ((point := tmp_path / "a disk") / "data").mkdir(parents=True)
+    (tmp_path / "b").mkdir()
     (tmp_path / "link").symlink_to(point)
     text = str(point).replace(" ", r"\040")
     fstab, table = tmp_path / "fstab", tmp_path / "mountinfo"
-    fstab.write_text(f"UUID=0 / ext4 defaults\n\nodd\n/swap none swap sw\n{listed.format(text)}\n")
-    table.write_text("".join(f"1 1 0:1 {one.format(text)} rw\n" for one in ["/ /", *mounts]))
+    fstab.write_text(f"UUID=0 / ext4 defaults\n\nodd\n/swap none swap sw\n{listed.format(text, tmp_path)}\n")
+    table.write_text("".join(f"1 1 0:1 {one.format(text, tmp_path)} rw\n" for one in ["/ /", *mounts]))
     refusal = nullcontext() if may_start else pytest.raises(HypersumError, match="isn't mounted")
     with patch.multiple("hypersum.node.seat", FSTAB=fstab, MOUNTS=table), refusal:
         require_mounted(tmp_path / by / "data")
+
+
+def test_a_node_starts_on_a_bound_folder_whose_source_it_may_not_see(tmp_path):
+    def stat_of(path):
+        if path != tmp_path:
+            raise PermissionError(errno.EACCES, "Permission denied")
+        return path.stat()
+
+    (fstab := tmp_path / "fstab").write_text(f"/private/data {tmp_path} none bind\n")
+    (table := tmp_path / "mountinfo").write_text(f"1 1 0:1 / / rw\n2 1 0:1 /private/data {tmp_path} rw\n")
+    with patch.multiple(
+        "hypersum.node.seat", FSTAB=fstab, MOUNTS=table, stat_of=(seen := Mock(wraps=stat_of))
+    ):
+        require_mounted(tmp_path)
+    assert seen.call_count == 2
 
 
 @pytest.mark.parametrize("has_served", [False, True])

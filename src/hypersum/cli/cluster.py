@@ -203,6 +203,7 @@ def new_disk(
 ) -> None:
     """Let folders on this machine take the place of disks that are lost, replaced or moved. It holds once."""
     from hypersum.node.label import declare_new, has_served
+    from hypersum.node.seat import require_mounted
 
     # So a script that gave this word at every start would fail at the first ordinary one.
     if not used and (served := next(filter(has_served, folders), None)):
@@ -211,6 +212,7 @@ def new_disk(
             "Only if that waits, because this is a copy or was replaced, add --used"
         )
     for folder in folders:
+        require_mounted(folder)
         declare_new(folder)
         note(f"{folder}: declared a new disk. Its node may be waiting already, or be started now.")
 

@@ -28,30 +28,47 @@ def seat_of(folder: Path, mounts: Path = MOUNTS) -> Seat:
 
 
 def require_mounted(folder: Path) -> None:
-    """Refuse a folder at or below a mount point that the machine lists, and that has nothing mounted.
+    """Refuse a folder that lacks a mount which the machine lists, unless it lies on a deeper one.
 
     Before a node's first start the catalog has no seat for it, and this list is the only sign of its disk.
     """
+    sources, path = _listed_mounts(), real_path(folder)
+    while path != path.parent:
+        source = sources.pop(path, None)
+        if not _is_bare(path):
+            if not (source and source.is_absolute()):
+                return
+            path = real_path(source)  # What is bound here may be a bare mount point itself.
+        elif source and source != path:
+            raise HypersumError(
+                f"{FSTAB} lists a disk at {path}, which isn't mounted, and would hide what is stored in "
+                f"{folder}: mount it, or to go on without it, take its line out"
+            )
+        else:
+            path = path.parent
+
+
+def _listed_mounts() -> dict[Path, Path]:
+    """Return what belongs at each mount point. Links aren't followed to a server's, since that may hang."""
     try:
         lines = [os.fsdecode(line).split() for line in FSTAB.read_bytes().splitlines()]
     except (*ABSENT, PermissionError):
-        return
+        return {}
     entries = (map(unescaped_path, line[:2]) for line in lines if line[1:] and not line[0].startswith("#"))
-    points = {point for source, point in entries if point.is_absolute() and point not in (source, Path("/"))}
-    # No other mount point is looked at, since it may hang.
-    for path in folder.absolute(), real_path(folder):
-        for point in sorted(points.intersection([path, *path.parents])):
-            if _is_bare(real_path(point)):
-                raise HypersumError(
-                    f"{FSTAB} lists a disk at {point}, which isn't mounted, and would hide what is stored in "
-                    f"{folder}: mount it, or to go on without it, take its line out"
-                )
+    return {
+        point if ":" in str(source) or source.root == "//" else real_path(point): source
+        for source, point in entries
+        if point.is_absolute()
+    }
 
 
 def _is_bare(point: Path) -> bool:
     """Whether it is a plain folder of its parent's disk. systemd may have bound that onto itself."""
-    if not (own := stat_of(point)):
-        return True
+    try:
+        if not (own := stat_of(point)):
+            return True
+    except PermissionError:  # What is bound may lie where the node's user can't look.
+        return False
     inner, outer = (Path(seat_of(one, MOUNTS).inner) for one in (point, point.parent))
     return own.st_dev == point.parent.stat().st_dev and inner == outer / point.name
 
