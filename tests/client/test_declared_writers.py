@@ -10,6 +10,7 @@ import pytest
 from hypersum.periods import DAY_S, start_s
 from hypersum.protocol import api
 from hypersum.tap import keeping, reports, watch
+from hypersum.tap.disk import room
 from hypersum.tap.disk.facts import IDLE_S
 from hypersum.tap.sender import Sender
 from tests.client.commands import write
@@ -82,9 +83,9 @@ def test_a_file_whose_next_one_has_given_way_does_not_take_its_place(two, monkey
 
 def test_a_spool_that_an_outage_has_filled_gets_its_room_back_and_keeps_that_file(two, monkeypatch):
     def usage(_, real=shutil.disk_usage(two.folder)):  # noqa: B008
-        return real._replace(free=max(0, room - sum(one.stat().st_size for one in two.folder.glob("*.pcap"))))
+        return real._replace(free=max(0, size - sum(one.stat().st_size for one in two.folder.glob("*.pcap"))))
 
-    room, two.up = 15 * len(covering(0, 300)), False
+    size, two.up = 15 * len(covering(0, 300)), False
     monkeypatch.setattr(shutil, "disk_usage", usage)
     for number in range(1, 15):
         bring(two, f"{number}.pcap", 10 + 300 * number, 310 + 300 * number)
@@ -93,16 +94,41 @@ def test_a_spool_that_an_outage_has_filled_gets_its_room_back_and_keeps_that_fil
     assert two.names() == ["14.pcap", "silent.pcap"]
 
 
-@pytest.mark.parametrize(("other", "stays"), [("beside", False), ("east", True)])
-def test_another_watcher_with_folders_of_its_own_has_one_of_the_writers(two, tmp_path, other, stays):
-    (tmp_path / other).mkdir(exist_ok=True)
-    with closing(watch.Watcher(Sender(two, "east"), [tmp_path / other])) as fellow:
+def test_a_full_disk_takes_no_kept_file_while_unsent_ones_are_to_make_room(two, monkeypatch):
+    def is_full(_):
+        return len(two.names()) > 4
+
+    two.up = False
+    for number in range(1, 5):
+        bring(two, f"{number}.pcap", 10 + 300 * number, 310 + 300 * number)
+    two.add("empty.pcap", b"")
+    monkeypatch.setattr(room, "is_full", is_full)
+    monkeypatch.setattr(keeping, "MOST_FILES", 1)
+    monkeypatch.setattr(watch, "_as_parent", lambda _: "parent")
+    monkeypatch.setattr(two.watcher._following.confirming, "is_held", lambda *_: two.up)
+    monkeypatch.setattr(two.watcher._following.confirming, "held_together", lambda _: set())
+    two.up = True
+    two.wait()
+    assert "silent.pcap" in two.names() and not is_full(None)
+
+
+@pytest.mark.parametrize("has_a_writer", [False, True])
+def test_another_watcher_of_the_ledger_shows_a_writer_only_by_its_files(two, tmp_path, has_a_writer):
+    (tmp_path / "beside").mkdir()
+    with closing(
+        watch.Watcher(Sender(two, "east"), [tmp_path / "beside"], clock=lambda: two.now_s)
+    ) as fellow:
         fellow.scan()
         bring(two, "next.pcap", 300, 600)
-    assert ("silent.pcap" in two.names()) == stays
+        if has_a_writer:
+            two.add("../beside/other.pcap", covering(301, 600))
+        while fellow.step() or fellow.book("east").busy:
+            two.now_s += 1
+        two.wait()
+    assert ("silent.pcap" in two.names()) != has_a_writer
 
 
-@pytest.mark.parametrize(("writers", "ledgers", "stays"), [(1, 0, False), (2, 0, True), (2, 1, False)])
+@pytest.mark.parametrize(("writers", "ledgers", "stays"), [(1, 0, False), (2, 0, True), (2, 1, True)])
 def test_a_watcher_removes_nothing_until_the_cluster_has_told_it_the_writers(
     tmp_path, cluster, past_day, monkeypatch, writers, ledgers, stays
 ):

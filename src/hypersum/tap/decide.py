@@ -50,7 +50,7 @@ class Facts:
     room: Mapping[Path, tuple[int, int]] = field(default_factory=dict)  # By folder, its disk and free bytes.
     full_for_s: Mapping[Path, float] = field(default_factory=dict)  # By real folder, if its disk is.
     unarchived: Collection[Path] = ()  # The files that wait for an archive, of this cluster or another.
-    writers: float = 1  # How many its folders have at most, by the operator's word.
+    writers: float = 1  # How many it has at most, by the operator's word.
     is_another_blind: bool = False  # One of the tap's other watchers is: see `state.py`.
     reached: str = ""  # The latest day in which an acknowledged file has ended.
     began_s: float = 0

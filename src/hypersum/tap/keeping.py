@@ -7,6 +7,7 @@ opens a file for each write, and its writer may be silent for any time in betwee
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from heapq import nlargest
 from math import inf
 from pathlib import Path
 
@@ -76,7 +77,8 @@ def on_full_disks(
     empty = {file.folder: file for file in sorted(files, key=_written_ns) if not file.stamp.size}
     kept = kept | {file.path for folder, file in empty.items() if folder in full_for_s}
     filled = [file for file in due if file.stamp.size and file.folder in full_for_s]
-    if any(file.path not in kept and not file.retry_s for file in filled):
+    is_sending = any(file.stamp.size and file.folder in full_for_s for file in filter(_is_next, files))
+    if is_sending or any(file.path not in kept and not file.retry_s for file in filled):
         return kept
 
     def is_finished(file: File) -> bool:
@@ -112,7 +114,7 @@ def for_archive(files: Collection[File], room: Mapping[Path, tuple[int, int]]) -
 
 
 def maybe_silent(
-    files: Collection[File], known: Iterable[File], writers: float, reopened: str, now_s: float
+    files: Collection[File], known: Collection[File], writers: float, reopened: str, now_s: float
 ) -> list[File]:
     """Return the acknowledged files that may be a silent writer's, though later ones have come.
 
@@ -125,13 +127,21 @@ def maybe_silent(
         beginnings[file.folder].append(file.span[0] if file.span else file.sight.earliest_us)
     for times in beginnings.values():
         times.sort()
-    proven_s = all_writing_s(_written(files, now_s), writers) if writers > 1 else inf
+    own = {file.watcher for file in files}
+    others = (
+        file for file in known if file.watcher and file.watcher not in own and file.state is not State.COPY
+    )
+    # Another watcher's record of an open file may be old, so only its acknowledged packets count.
+    beside = (
+        replace(one, is_open=False) for one in nlargest(MOST_FILES, others, lambda one: one.sight.first_us)
+    )
+    proven_s = all_writing_s(_written([*files, *beside], now_s), writers) if writers > 1 else inf
     found = list[tuple[bool, int, File]]()
     for file in files:
         if file.state is State.ACKNOWLEDGED and file.span:
-            (first_us, last_s), others = file.span, beginnings[file.folder]
-            at = bisect_left(others, max(first_us + 1, (last_s - LATE_S) * US))
-            is_followed = at < len(others) and others[at] // US <= last_s + LATE_S
+            (first_us, last_s), times = file.span, beginnings[file.folder]
+            at = bisect_left(times, max(first_us + 1, (last_s - LATE_S) * US))
+            is_followed = at < len(times) and times[at] // US <= last_s + LATE_S
             may_reopen = writers == 1 and reopened >= day_at(file.stamp.modified_s - REMEMBERED_S)
             if last_s >= proven_s or (may_reopen and not is_followed):
                 found.append((is_followed, -file.stamp.modified_ns, file))

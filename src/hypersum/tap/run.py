@@ -105,7 +105,7 @@ class Driver:
         self._rivals = rivals.Rivals(sender.cluster.config, self.cluster, sender.on_note)
         self.archived = defaultdict[str, set[Key]](set)  # By tap, as the cluster last said.
         self.awaited: dict[str, list[str]] = {}  # By tap, days that it said wait for this ledger's sign-off.
-        self.writers: dict[str, float] = {}  # By tap, how many it said that this ledger has.
+        self.writers: dict[str, float] = {}  # By tap, as many as it said.
         self.gave_way_s = defaultdict[str, float](float)
 
     def book(self, tap: str) -> Book:
@@ -137,7 +137,7 @@ class Driver:
         return facts
 
     def writers_of(self, tap: str) -> float:
-        """Return how many writers the tap may have in these folders."""
+        """Return how many writers the tap may have."""
         return self.writers.get(tap, 1)
 
     def check_in(self, book: Book, watcher: api.Watcher | None = None) -> Callable[[], None]:

@@ -330,16 +330,6 @@ class Presence:
             return any(_may_be_locked(path, self._byte_of(tap)) for path in others)
         return False  # The ledger can't be read either, which holds every day.
 
-    def count_others(self, tap: str) -> int:
-        """Return how many of the tap's other watchers are known to run, each on folders of its own."""
-        apart = [self.claim]
-        with suppress(OSError):
-            for cluster, watcher, claim in claims():
-                is_fellow = cluster == self.cluster and tap in claim.taps and is_running(watcher)
-                if is_fellow and not any(map(claim.overlaps, apart)):
-                    apart.append(claim)
-        return len(apart) - 1
-
     def _byte_of(self, tap: str) -> int:
         return 1 + int(digest_of((self.cluster, tap))[:12], 16)
 

@@ -59,8 +59,7 @@ class Admin:
         if call.watcher and call.tap in self._state.taps:
             self._watchers.note(call.tap, call.watcher, self._term.now_s())
             awaited = signers.report(call.tap, call.watcher.signer)
-            tap = self._state.taps[call.tap]
-            writers = max(1, tap.writers - len(tap.signers[1:]))
+            writers = self._state.taps[call.tap].writers or 1
         return api.CheckedIn(list(filter(is_archived, call.days)), awaited, writers)
 
     async def create_token(self, call: api.CreateToken) -> None:

@@ -91,7 +91,7 @@ class CheckedIn(Struct, frozen=True):
         str
     ]  # Those of the days that the home archive has, with every capture acknowledged so far.
     awaited: list[str] = []  # The days that wait for the sign-off of the watcher's ledger.
-    writers: int = 1  # The tap's, less one for each of its other ledgers.
+    writers: int = 1  # The tap's.
 
 
 class CheckIn(Call[CheckedIn], frozen=True):
