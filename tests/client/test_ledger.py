@@ -13,8 +13,9 @@ import pytest
 from msgspec.structs import replace
 
 from hypersum.periods import DAY_S, start_s
-from hypersum.tap.book import DAYS, NOTES
-from hypersum.tap.days import Held
+from hypersum.plan.receipt import Ack
+from hypersum.tap.book import DAYS, LIVES, NOTES
+from hypersum.tap.days import Held, note_days
 from hypersum.tap.disk import mounts
 from hypersum.tap.disk.facts import IDLE_S
 from hypersum.tap.ledger import Ledger
@@ -215,3 +216,14 @@ def test_a_writer_that_waits_for_the_ledger_does_not_keep_the_other_from_finishi
 def test_a_days_files_are_noted_as_release_0_11_0_reads_them():
     """Its watcher may still run on the same ledger, and takes a longer row for damage."""
     assert msgspec.json.encode(Held(1, 2, 3)) == b"[1,2,3,0,0,0,0,0]"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N1303: a row is replaced whole")
+def test_two_watchers_that_note_files_with_one_filler_at_once_keep_both(tmp_path):
+    ledgers = [Ledger(tmp_path / "ledger.sqlite", "east", str) for _ in range(2)]
+    for ledger, start in zip(ledgers, "ab", strict=True):
+        ack = Ack("file", start, 600, 600, 1, False, False, {}, (MONDAY,))
+        note_days(ledger.book, None, replace(ack, head="f" * 32, start=start * 32), anew=(), is_whole=True)
+    for ledger in ledgers:
+        ledger.save()
+    assert sum(map(len, Ledger(ledgers[0].path).book.tables[LIVES].values())) == 2
