@@ -34,6 +34,21 @@ These are single runs in one process, on a machine that had five times as much w
 
 On three real nodes, L1001's file took 2.4 s for 8.2, and another tap's slowest upload 0.27 s for 6.4.
 
+`python -m bench.judging` has the longest step of the loop, which does the node's part too. These are of one run at a load of about 100 on 32 cores, beside 115,200 files of 400 taps. The aim is 50 ms.
+
+| Upload | Offers | Longest step, ms | Others wait for, ms of CPU | All, s of CPU |
+| --- | --- | --- | --- | --- |
+| A listed tap's file, also with the filler of all the others | 1 | 1 | 0 | 0 |
+| A day of 120 packets; of a million | 59; 1,315 | 12; 37 | 12; 29 | 0.6; 21 |
+| A filter of a tap's day; a merge | 889; 1,225 | **131; 124** | 43; 49 | 35; 38 |
+| A tap's day that lacks a packet of each file | 1,057 | 32 | 38 | 17 |
+| The day's deletion | | **550** | | |
+| A file of 400 days, alone; beside 40 such files | 1 | 29; 27 | 36; 169 | 0.1; 0.2 |
+| A filter of one of those | 25 | **79** | 242 | 2.6 |
+| A growing file's 289th copy | 3 | 2 | 1 | 0.03 |
+
+The deletion took 1,773 ms before its files were counted in a thread. At a tenth of the size, over half of the rest is the freeing of the ledger. The filter's and the merge's long steps weren't traced, and take 23 ms at a tenth of the size.
+
 ## What failed
 
 - **Beginning again when a compaction straddles the cursor.** A receipt that had been compacted long before straddles it too, so one seed never ended. The node now drops the appends that a later holder stands for.
@@ -50,4 +65,5 @@ Two shortcuts around deleted days each let a copy count ([Z1101](bugs/Z1101.md),
 - Two files that overlap by less than one of them is out of order look like one writer's, so no note is given. That is seed 1258755 of the fuzzer in [counting-records](counting-records.md): a file of 8 ms is joined to one that it overlaps. The fuzzer's model judged the added part alone, which is in order.
 - An upload of tens of millions of packets can still wait while tiny files of its time keep coming: see [Z1103](bugs/Z1103.md).
 - One file's receipts are put together in one step, and sent in one answer. Compaction keeps them few, but not those of appends that each have a stray.
-- An upload of hundreds of days is judged in all of them at each offer. It yields, but holds the lock.
+- An upload of hundreds of days is judged in all of them at each offer. It yields, but holds the lock, for up to the 242 ms of CPU above. A lock for each day wasn't built, since such a file nearly always has packets in the open day too.
+- Each further copy of a growing file is compared with all its earlier ones. That grows as the file does, so it is no more than the upload's own cost.

@@ -72,7 +72,7 @@ class Receipts:
                 receipt = current
 
     def _why_unlisted(self, receipt: Receipt) -> str:
-        if any(other.compacts_from and other.segment.chain == receipt.segment.chain for other in self._now):
+        if any(other.compacts_from and other.segment.head == receipt.segment.head for other in self._now):
             return "its appends have since been compacted: read the newest snapshot"
         return f"{self._day} has since been deleted"
 
