@@ -170,8 +170,8 @@ async def measure(
         await close()
     with step("Taps send every 5 s"):
         await spread(6 * taps, 30, lambda _: fleet.upload(FILE_PACKETS // 60, 23))
-    with step("Status"):
-        await ask(api.GetStatus())
+    with step("A page of the status"):
+        await ask(api.GetStatus(paged=True))
     with step("Health"):
         await ask(api.GetStatus(all_days=False))
     with step("A failover, to its first acknowledgement"):
