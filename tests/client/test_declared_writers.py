@@ -14,7 +14,7 @@ from hypersum.tap.disk import room
 from hypersum.tap.disk.facts import IDLE_S
 from hypersum.tap.sender import Sender
 from tests.client.commands import write
-from tests.support.client.live import Capture, Link
+from tests.support.client.live import Capture, Link, tap  # noqa: F401
 from tests.support.client.rotations import bring, covering, spool  # noqa: F401
 
 
@@ -154,3 +154,16 @@ def test_a_watcher_removes_nothing_until_the_cluster_has_told_it_the_writers(
             idle_steps = 0
             watcher.run("", is_over)
         assert (tmp_path / name / "0.pcap").exists() == (is_muted or stays)
+
+
+@pytest.mark.parametrize(("other", "stays"), [("an early stray", True), ("a second writer", False)])
+def test_an_open_file_shows_a_writer_only_for_its_real_times(tap, other, stays):
+    tap.watcher.writers["east"], first_s = 2, tap.noon_s - 1000
+    for name, after_s in ("silent", 0), ("busy-0", 100):
+        write(tap.folder / f"{name}.pcap", Capture(first_s + after_s, seed=after_s).data())
+    capture = Capture(first_s + (160 if stays else 130), seed=1)
+    if stays:
+        capture.packets[0] = (first_s - 5 * 3600, capture.packets[0][1])
+    tap.follow(capture, [600], "open.pcap")
+    tap.wait(20, steps=20)
+    assert tap.cells().total() == 1800 and ("silent.pcap" in tap.names()) == stays

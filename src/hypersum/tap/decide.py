@@ -165,8 +165,8 @@ def _removals(book: Book, facts: Facts, policy: Policy, now_s: float) -> Iterato
     if due and is_watching:
         files = [file for file in book.here.values() if file.state is not State.COPY]
         kept = {*keeping.latest_files(files, now_s)}
-        if (reopened := book.tables[NOTES].get(REOPENED, "")) or facts.writers > 1:
-            doubtful = keeping.maybe_silent(files, book.files.values(), facts.writers, reopened, now_s)
+        if REOPENED in book.tables[NOTES] or facts.writers > 1:
+            doubtful = keeping.maybe_silent(book, files, facts.writers, now_s)
             silent = keeping.with_room((one for one in doubtful if one.path not in kept), files, facts.room)
             kept |= silent
             if any(now_s - book.here[path].seen_s >= IDLE_S for path in silent):

@@ -15,9 +15,10 @@ from msgspec.structs import replace
 
 from hypersum.capture.sample import US
 from hypersum.periods import DAY_S
+from hypersum.tap.book import MARKS, NOTES, REOPENED, Book
 from hypersum.tap.disk.facts import AHEAD_S, IDLE_S, LATE_S, day_at
 from hypersum.tap.disk.listing import uncompressed_name
-from hypersum.tap.file import UNSENT, File, State
+from hypersum.tap.file import UNSENT, File, Mark, State
 from hypersum.tap.rotations import Span, all_writing_s, captures_in, may_be_latest, span_of
 
 CLOSING_S = 3.0  # The kernel may keep a packet from its writer for a second or two.
@@ -113,15 +114,14 @@ def for_archive(files: Collection[File], room: Mapping[Path, tuple[int, int]]) -
     return kept
 
 
-def maybe_silent(
-    files: Collection[File], known: Collection[File], writers: float, reopened: str, now_s: float
-) -> list[File]:
+def maybe_silent(book: Book, files: Collection[File], writers: float, now_s: float) -> list[File]:
     """Return the acknowledged files that may be a silent writer's, though later ones have come.
 
-    Only the number of writers shows that none is silent. Where that is one, but closed files have grown on
-    the day `reopened`, a file after a pause may still be a second writer's first.
-    The likeliest come first: those that no `known` one follows at once, and then the latest.
+    Only the number of writers shows that none is silent. Where that is one, but closed files have been seen
+    to grow, a file after a pause may still be a second writer's first.
+    The likeliest come first: those that no known one follows at once, and then the latest.
     """
+    known, reopened = book.files.values(), book.tables[NOTES].get(REOPENED, "")
     beginnings = defaultdict[Path, list[int]](list)
     for file in known:
         beginnings[file.folder].append(file.span[0] if file.span else file.sight.earliest_us)
@@ -135,7 +135,9 @@ def maybe_silent(
     beside = (
         replace(one, is_open=False) for one in nlargest(MOST_FILES, others, lambda one: one.sight.first_us)
     )
-    proven_s = all_writing_s(_written([*files, *beside], now_s), writers) if writers > 1 else inf
+    proven_s = (
+        all_writing_s(_written([*files, *beside], book.tables[MARKS], now_s), writers) if writers > 1 else inf
+    )
     found = list[tuple[bool, int, File]]()
     for file in files:
         if file.state is State.ACKNOWLEDGED and file.span:
@@ -148,22 +150,27 @@ def maybe_silent(
     return [one[2] for one in sorted(found, key=lambda one: one[:2])]
 
 
-def _written(files: Collection[File], now_s: float) -> Iterator[Span]:
+def _written(files: Collection[File], marks: Mapping[bytes, Mark], now_s: float) -> Iterator[Span]:
     """Yield the times in which a writer is known to have had each capture.
 
-    A file server may hold a file open for a while after its writer has left it. An idle writer does for long.
+    Only an acknowledgement shows which times are strays. A file server may hold a file open for a while after
+    its writer has left it. An idle writer does for long.
     """
 
-    def is_held(file: File) -> bool:
-        return file.is_open and not uncompressed_name(file.path) and now_s - file.seen_s >= IDLE_S
-
-    for file in (file for file in files if not file.sight.first_us and is_held(file)):
-        yield Span(int(file.stamp.modified_s + AHEAD_S) * US, inf)  # Its writer's earlier files end by then.
-    for forms in captures_in(files):
-        span = span_of([replace(one, is_open=is_held(one)) if one.is_open else one for one in forms])
-        yield span._replace(
-            last_s=max([span.last_s, *(one.appended.latest_s for one in forms if one.appended)])
+    def proven(file: File) -> File:
+        is_held = file.is_open and not uncompressed_name(file.path) and now_s - file.seen_s >= IDLE_S
+        mark = None if file.span else marks.get(file.sight.start)
+        span = file.span_with(mark.ack) if mark else file.span
+        return (
+            file
+            if (is_held, span) == (file.is_open, file.span)
+            else replace(file, is_open=is_held, span=span)
         )
+
+    found = list(map(proven, files))
+    for file in (file for file in found if file.is_open and not file.span):
+        yield Span(int(file.stamp.modified_s + AHEAD_S) * US, inf)  # Its writer's earlier files end by then.
+    yield from map(span_of, captures_in(file for file in found if file.span))
 
 
 def with_room(
