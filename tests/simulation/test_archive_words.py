@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from hypersum.archive.entries import Entry
 from hypersum.control.state import archive_records
 from hypersum.plan import records
 from hypersum.plan.day import Day, Snapshot
@@ -12,7 +13,7 @@ from hypersum.plan.stored import Ref
 from hypersum.protocol import api
 from tests.simulation.loop import DAY, simulate
 from tests.support.simulation.restores import FILES, publish
-from tests.support.simulation.side_histories import forked
+from tests.support.simulation.side_histories import forked, packets
 
 
 async def archived(cluster):
@@ -34,6 +35,10 @@ async def both(first, own, other):
         for step in own if name == first else other:
             if step == "archive":
                 digests[name == first, len(digests)] = await archived(cluster)
+            elif step == "expire":
+                index = cluster.host(await cluster.coordinator()).node.election.coordinator.index
+                index.expire(DAY, Entry(DAY, "ab-0", index.day(DAY).last_version, 1, 5, "cd").name)
+                await cluster.ask(api.SetTap("other", listed=True))  # Its answer waits for the journal.
             else:
                 await (cluster.ask(step) if isinstance(step, api.Call) else publish(cluster, [step], DAY))
         await then()
@@ -62,6 +67,19 @@ def test_a_word_on_a_later_life_is_none_on_the_first(deletes):
         own = [api.Delete(DAY, unarchived=True), FILES[2], "archive", api.Delete(DAY, wrong=True)]
         cluster, digests = await both(deletes, own, [FILES[1], "archive"])
         assert await wrong(cluster) == {*of(digests, True)}
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.parametrize("deletes", ["true", "side"])
+@pytest.mark.parametrize(("corrected", "late"), [(0, 0), (0, 1), (1, 1)])
+def test_a_wrong_day_does_not_stay_expired_so_its_correction_counts(deletes, corrected, late):
+    async def scenario():
+        own = [api.Delete(DAY, wrong=True), *FILES[2 : 2 + corrected]]
+        cluster, _ = await both(deletes, own, [*FILES[1 : 1 + late], "expire"])
+        await publish(cluster, FILES[3:4])
+        assert await packets(cluster) == 5 + 5 * corrected and bytes.fromhex("cd") in await wrong(cluster)
+        assert (await cluster.ask(api.GetDay(DAY))).doubtful == bool(late)  # It is only in a wrong version.
 
     simulate(scenario(), 0)
 

@@ -14,6 +14,7 @@ from hypersum.control.rounds.tabler import MOST_STILL_S
 from hypersum.errors import Busy, Copy, HypersumError, Refused
 from hypersum.plan import records
 from hypersum.plan.ledger import Ledger
+from hypersum.plan.receipt import VOID
 from hypersum.plan.retraction import files_of
 from hypersum.protocol import api
 from hypersum.protocol.config import Settings
@@ -353,6 +354,11 @@ async def undo_all(cluster):
     )
 
 
+async def expire(cluster):
+    index = cluster.host(await cluster.coordinator()).node.election.coordinator.index
+    index.expire(DAY, Entry(DAY, "ab-0", index.day(DAY).last_version, 1, 305, "cd").name)
+
+
 async def drop_captures(cluster):
     await cluster.ask(api.Delete(DAY, captures_only=True))
 
@@ -523,15 +529,20 @@ def test_nor_if_the_other_history_has_let_later_captures_go():
 @pytest.mark.parametrize("late", [0, 1], ids=["an older version", "one with a late file"])
 @pytest.mark.parametrize("retracts", ["true", "side"])
 def test_it_outlasts_the_other_historys_expiry_of_the_day_or_readers_are_told(retracts, late):
-    async def expire(cluster):
-        index = cluster.host(await cluster.coordinator()).node.election.coordinator.index
-        index.expire(DAY, Entry(DAY, "ab-0", index.day(DAY).last_version, 1, 305, "cd").name)
-
     async def scenario():
         cluster = await parted(retracts, [], [*FILES[1 : 1 + late], expire])
         day = cluster.judge.day(DAY)
         assert bool(day.off_site) == day.doubtful == bool(late)
         assert late or await packets(cluster) == 5
+
+    simulate(scenario(), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="M1302: it still keeps what the expiry deleted")
+def test_and_then_misses_no_capture_that_the_expiry_has_deleted():
+    async def scenario():
+        judge = (await parted("true", [], [expire])).judge
+        assert not judge.lost([one for one in judge.kept(DAY) if one is not VOID])
 
     simulate(scenario(), 0)
 

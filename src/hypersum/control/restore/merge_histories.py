@@ -17,6 +17,7 @@ from hypersum.control.restore.old_keys import OLD
 from hypersum.control.restore.reoffer import NEEDED, PUBLISHED, orphan_key
 from hypersum.control.restore.spill import Layer, days_in, receipts_in
 from hypersum.control.restore.unheard_words import OF_WORDS, Words
+from hypersum.control.state.archive_records import calls_wrong
 from hypersum.control.state.incomplete_days import DOUBT, ENDED, UNHEARD, Doubt
 from hypersum.control.state.tables import GROUPS, TAPS, TAPS_SET, TOKENS, under
 from hypersum.control.state.unexplained_blobs import unexplained_entries
@@ -187,8 +188,15 @@ class _Version:
         """Whether it has retracted a file since they parted, which the other has yet to hear of."""
         return self.history.told and any(word.stands for word in self.words.unheard_by(other.words))
 
+    def has_withdrawn_expiry(self, other: "_Version") -> bool:
+        """Whether it has deleted as wrong what the other has let expire, which archives will then refuse."""
+        is_erased = other.day.off_site and self.has_erased(other) and not other.has_erased(self)
+        return bool(is_erased and self.history.told) and calls_wrong(self.history.entries, other.day)
+
     def outlasts(self, other: "_Version") -> bool:
         """Whether it has corrected or refilled the day, and the other has only let the old one expire."""
+        if self.sound and self.has_withdrawn_expiry(other):
+            return True
         common, is_expiry = _day_in(self.common, self.name), other.day.off_site and not other.has_erased(self)
         is_older = other.has_deleted(self) and other.day.last_version <= common.last_version
         if not (is_expiry and is_older and self.sound and self.history.told):
@@ -443,7 +451,7 @@ def _merge_day(base: _Version, versions: Sequence[_Version], commit: int) -> dic
         signed_s=tuple(dict(pair for version in (*versions, base) for pair in version.day.signed_s).items()),
         first_close=next((v.day.first_close for v in (base, *alive, *anew) if v.day.first_close), None),
     )
-    if expiries := [v.day for v in versions if v.day.off_site and not base.has_seen_expiry(v)]:
+    if expiries := [v for v in versions if v.day.off_site and not base.has_seen_expiry(v)]:
         day = _with_expiries(day, expiries, base)
     expired_by = [version for version in versions if day.off_site and version.day.off_site == day.off_site]
     if expired_by and all(any(v.has_corrected(one) for v in unerased) for one in expired_by):
@@ -467,14 +475,14 @@ def _with_columns(day: Day, snapshots: Sequence[Snapshot]) -> Day:
     return replace(day, snapshots=(*earlier, columns.given_to(own)))
 
 
-def _with_expiries(day: Day, expiries: Sequence[Day], base: _Version) -> Day:
+def _with_expiries(day: Day, expiries: Sequence[_Version], base: _Version) -> Day:
     """The day stays in the archive, unless the base has captures of it that no such expiry has covered."""
-    if not base.day.receipts:
-        last = max(expiries, key=lambda one: one.last_version)
+    if not base.day.receipts and (right := [v.day for v in expiries if not base.has_withdrawn_expiry(v)]):
+        last = max(right, key=lambda one: one.last_version)
         day = replace(day, off_site=last.off_site, off_site_files=last.off_site_files)
     # A version from after they parted may have captures that are in no other, and its receipts are gone.
     shared = _day_in(base.common, day.day).last_version
-    passed_over = (one for one in expiries if one.off_site not in (day.off_site, day.taken_from))
+    passed_over = (v.day for v in expiries if v.day.off_site not in (day.off_site, day.taken_from))
     return replace(day, doubtful=day.doubtful or any(one.last_version > shared for one in passed_over))
 
 

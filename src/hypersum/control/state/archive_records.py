@@ -74,6 +74,12 @@ def _with_wrong(own: _Versions, day: Day, said_ms: int) -> _Versions:
     return replace(own, wrong=wrong[-KEPT_WRONG:])
 
 
+def calls_wrong(entries: Mapping[str, bytes], day: Day) -> bool:
+    """Whether a catalog has deleted as wrong the life that this record, perhaps another history's, is of."""
+    data = entries.get(VERSIONS + day.day)
+    return bool(data and any(one.life == day.last_deletion for one in records.decode(data, _Versions).wrong))
+
+
 def joined_versions(
     histories: Sequence[tuple[bytes | None, Day]], common: tuple[bytes | None, Day], merged: Day
 ) -> bytes:
