@@ -12,4 +12,5 @@ Status: fixed. What was left was chance in its test.
 - **Seen again** at 6c569324, as 9 files against 10, and gone with the next change of schedule. The full disk held the same bytes of captures, leaves, tiles and lists in both runs, and no moved copy. It differed by 100 bytes of checkpoint and by one batch of 739, and was 13 bytes over. After the checkpoint, the open day's record went to the journal twice in one run and once in the other, and no batch told of a move. A second checkpoint just before a capture goes would win that kilobyte, but not the tiles' chance, so neither the system nor the test has changed. About one schedule in twenty should fail so (projected from 1 kB in 20).
 - **Seen a third time,** as 19 files against 20. The full disk again held no moved copy, and was 398 bytes over. The test compared two runs whose new tiles fall differently, in whole files, so it failed whenever that noise crossed a file's edge.
 - **The test now** looks at one run, and counts bytes: when the first capture goes, no full disk may hold any copy that moving brought it, and one of them must have had some. It also keeps the comparison, with one file of slack, which two testers asked for. It fails if moved copies are never given back. The test beside it still checks the journal's batches.
-- **Its neighbour,** `test_a_stripes_added_copies_are_all_given_back_before_a_capture_goes_early`, failed for one schedule in nine. One or two shards had a second copy on the same machine, where the balancer had swapped two nodes' slots and the disks had filled halfway through. That copy is needed until the other shard has moved, and is no added copy, so the test now counts machines. Such a swap still holds a shard's room until a capture has gone.
+- **With no slack:** `test_moving_apart_costs_not_one_file_if_what_falls_by_chance_takes_no_room` makes the same comparison on disks that don't charge for the new files' tiles and leaves, or for the journal. It passed for 15 seeds of 15. If moved copies are never given back, it fails for three of three, by 7 to 16 files.
+- **Its neighbour,** `test_a_stripes_added_copies_are_all_given_back_before_a_capture_goes_early`, counted machines for a while, because a stalled swap of slots kept a second copy on one. That is [fixed](C180.md), and it counts nodes again. It passed for 19 seeds of 19, and fails for 4 of 18 without that fix.

@@ -125,6 +125,20 @@ def test_after_a_hand_over_that_nobody_wins_a_member_joins_only_in_a_new_term(te
     assert members.post.await_count == len(replies)
 
 
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="J1302: no member hands over for another")
+def test_a_restarted_member_that_reaches_only_a_follower_joins():
+    members = SimpleNamespace(
+        post=AsyncMock(
+            side_effect=lambda *_: SimpleNamespace(header=Header(raft_term=members.post.await_count))
+        ),
+        serving=AsyncMock(return_value={"2": Status(Header(member_id=2), leader=1)}),
+        config=SimpleNamespace(etcd_members=[Control("0", "host:1", 2, 3)]),
+        me=0,
+    )
+    with patch.object(joining, "_take_place", AsyncMock(return_value=[])):
+        assert asyncio.run(joining.prepare(members, "2"))
+
+
 @needs_etcd
 @pytest.mark.slow
 def test_a_leader_that_cannot_send_large_packets_gives_way(tmp_path):

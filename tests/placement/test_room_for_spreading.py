@@ -1,6 +1,7 @@
 """Bringing stored data apart over machines takes only spare room, and costs no capture."""
 
 import asyncio
+from functools import cache
 from unittest.mock import patch
 
 import pytest
@@ -140,6 +141,26 @@ def test_uploads_get_the_room_that_they_would_have_had_and_then_go_on(tmp_path):
         with_nothing_moved = files_until_a_capture_goes(tmp_path / "unmoved", "aa a a")
     with patch.object(Site, "boot", booting):
         run(scenario, tmp_path, keep_captures_s=1e8)
+
+
+@pytest.mark.slow
+def test_moving_apart_costs_not_one_file_if_what_falls_by_chance_takes_no_room(tmp_path):
+    """That is the new files' tiles and leaves, and the journal, whose batches have a test below (C801)."""
+
+    @cache
+    def by_chance(blobs, _used):
+        paths = *listed(blobs / DAY), *listed(blobs / "journal"), *listed(blobs / "captures", "*.leaves-*")
+        return sum(path.stat().st_size for path in paths)
+
+    def without_chance(site, folder, usage=Site._disk_usage):
+        total, used, free = usage(site, folder)
+        size = by_chance(folder / "blobs", used)
+        return total, used - size, free + size
+
+    with patch.object(Site, "_disk_usage", without_chance):
+        with patch.object(SpreadingRoom, "spreads", lambda *_: False):
+            with_nothing_moved = files_until_a_capture_goes(tmp_path / "unmoved", "aa a a")
+        assert files_until_a_capture_goes(tmp_path / "moved", "aa a a") >= with_nothing_moved >= 9
 
 
 @pytest.mark.slow
