@@ -67,11 +67,15 @@ async def writing_behind(links, rig):
     moved = f"$(echo $word | sed '/^--listen-peer/s/{HOST}/{BEHIND}/')"
     rig.wrap_etcd(f'for word; do shift; set -- "$@" "{moved}"; done')
     rig.start(*range(len(ports)))
-    async with contextlib.aclosing(Writer(rig.catalog())) as writer:
-        await writer.check(rig)
-        yield writer
-    for server in servers:
-        server.close()
+    try:
+        async with contextlib.aclosing(Writer(rig.catalog())) as writer:
+            await writer.check(rig)
+            yield writer
+    finally:  # A call that is taken while the loop ends would leave a task, whose warning can break pytest.
+        for server in servers:
+            server.close()
+        rig.kill(*rig.pids)
+        await until(lambda: all(task.get_coro().__name__ != "carry" for task in asyncio.all_tasks()))
 
 
 @needs_etcd
@@ -137,6 +141,29 @@ def test_a_restarted_member_that_reaches_only_a_follower_joins():
     )
     with patch.object(joining, "_take_place", AsyncMock(return_value=[])):
         assert asyncio.run(joining.prepare(members, "2"))
+
+
+@needs_etcd
+@pytest.mark.slow
+@pytest.mark.xfail(strict=False, raises=TimeoutError, reason="J1303: elections may stall after the hand-over")
+def test_members_join_though_no_follower_can_win_their_hand_over(tmp_path):
+    async def scenario(rig):
+        async with writing_behind(link := BadLink(), rig) as writer:
+            await until(
+                lambda: all(rig.progress(member).listed_at for member in range(5))
+            )  # All have served.
+            others = sorted({*range(5)} - {await rig.leader()})
+            rig.kill(*others[2:])
+            link.apart = set(others[:2])
+            await writer.more(20)
+            rig.start(*others[2:])
+            for member in others[2:]:
+                await rig.read(member, "n/")
+            link.apart = set()
+            await writer.check(rig)
+
+    with Rig(tmp_path, 5) as rig:
+        asyncio.run(scenario(rig))
 
 
 @needs_etcd
