@@ -14,12 +14,13 @@ A frame that two writers each recorded counts twice by [the rule](counting-recor
 | A wrong note | `taps` gives each day all the tunnelled packets and fragments of a piece that passes midnight, if an earlier release counted it | [R1007](bugs/R1007.md) |
 | A wrong answer | A file was retracted and that was undone, while another history served that never heard of either. After a restore the file counts if that history has let its captures expire, and has a later one or a repeat of that tap's | [N1201](bugs/N1201.md) |
 | A wrong answer | One of two histories has retracted a file. The other has let the day expire with a late file, or before the retraction ended. The file counts, and the day is only marked as possibly incomplete | [G1302](bugs/G1302.md) |
-| A wrong answer | An archive that `delete --wrong` can't write to serves the day until its next run. The command names it, unless no run has gone there since the upgrade, the day came from there and has since been copied to another, or another disk is mounted in its place. An archive of release 0.9.0 or earlier lists a tap that was retired after its last day | [L1302](bugs/L1302.md), [M1301](bugs/M1301.md), [delete-says-why](delete-says-why.md) |
+| A wrong answer | An archive that `delete --wrong` can't write to serves the day until its next run. The command names it, unless no run has gone there since the upgrade, the day was taken from there and an archive that it has told has the day too, or another disk is mounted in its place. An archive of release 0.9.0 or earlier lists a tap that was retired after its last day | [L1302](bugs/L1302.md), [M1301](bugs/M1301.md), [delete-says-why](delete-says-why.md) |
 | A wrong name | A list by service names a row with two high ports by the lower, which can be the client's. `--service` itself finds it | [R1306](bugs/R1306.md) |
 | A missing caveat | One of a tap's watchers has never reached the cluster. One that can't write to its folder loses its state folder and, in an outage, a file. An open file loses what it gained in its watcher's last 3 s | [positive-proof](positive-proof.md), [T1401](bugs/T1401.md) |
 | A missing caveat | Two days that both come back from archives keep only the stopped taps that they came with. A cluster knows no senders of a day that an earlier release let expire | [stopped-taps](stopped-taps.md) |
 | An outage | Both ends of a bad link between control nodes restart, and can't join until it is mended. After a further loss, two of three may not serve | [J1302](bugs/J1302.md) |
 | A wait | With a bad link between two of three machines, each close takes 40 s or more. A machine that is cut from most others can hold a round until it is switched off or the links are mended | [J1304](bugs/J1304.md) |
+| A wait | With five control nodes and a bad link, the elections can stall for a minute when two restart. The cause is not known, and its test is an expected failure that isn't strict | [J1303](bugs/J1303.md) |
 | A false alarm | A bad link to a team's relay keeps a sound machine down until it is mended | [J1305](bugs/J1305.md) |
 | A false alarm, or a wait | One of two histories has retracted a file, and the other has let the day expire. After the restore `health` names captures that the expiry deleted, until the day is deleted again. A table that was still owed waits for those files | [M1302](bugs/M1302.md) |
 | A wait | An open file has no acknowledged packet of today when yesterday expires, or must be sent from its beginning. The day must be taken back | [F1303](bugs/F1303.md) |
@@ -118,7 +119,7 @@ These have no file of their own.
 - An earlier release's console link can't tell that its folder was built again.
 - A file without packets whose counters give their start can't be retracted ([L1303](bugs/L1303.md)).
 - If one history retracts a file, undoes that and sends it again, while the other lets the day expire, the restore asks for `--without`. This was seen twice, and not traced.
-- A first run of `bench.control_plane` that offered 115,200 files in 20 simulated seconds had an upload given up on. That was not traced.
+- A first run of `bench.control_plane` that offered 115,200 files in 20 simulated seconds had an upload given up on. That was not traced, and nor were seven missing sign-offs in a run of the recorded check for 0.10.0.
 - A capture program that is started without the manual's filter records the tap's own uploads, and the watcher doesn't warn of it.
 - For about 3 s after a whole site restarts, `status` can show a sound node as an `empty disk`. After `cluster new-disk`, a node logs nothing to say that it has joined.
 - `health` can call a coordinator that has resigned over a cut link silent, though it runs.
