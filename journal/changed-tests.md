@@ -703,3 +703,4 @@ Each change had a second reader, who read the diff and planted no faults.
 | The tests of a swap of slots share a set-up, and [C180](bugs/C180.md)'s passes | As strict. One now checks the fallback, with the fix patched off |
 | [H703](bugs/H703.md)'s script has given way to a test of etcd's members | It covers more restarts, but **nothing now checks that a whole cluster answers within 20 s** |
 | [J1303](bugs/J1303.md)'s new test of five real members is an expected failure that isn't strict, beside one on a mock | Its assertions are unchanged, but **a timeout there can't fail CI** |
+| `test_whole_files.py` sent a file again after any refused append, the model's `search` ignored deleted captures, `test_odd_appends.py` had no closed file's last append, and [C1201](bugs/C1201.md)'s first case had gone | Each was weaker. The first now demands that the parent was compacted, and the others have their checks and cases back |

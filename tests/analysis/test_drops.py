@@ -185,9 +185,15 @@ def test_a_days_first_file_is_retracted_without_the_last_reading_of_the_day_befo
     assert not dropped(store, NEXT) and read(store, f"verify {NEXT} --deep")["ok"]
 
 
-@pytest.mark.parametrize(("days", "bound"), [(NEXT, 10), (f"{DAY}..{NEXT} --yes", 110)])
-def test_nor_does_that_reading_go_if_the_retracted_file_passes_midnight_and_states_it(add, days, bound):
-    add(Writer().packets(NOON).stating(900, NOON, NOON + 200))
+@pytest.mark.parametrize(
+    ("days", "bound", "has_earlier"),
+    [(NEXT, 10, False), (NEXT, 10, True), (f"{DAY}..{NEXT} --yes", 110, True)],
+)
+def test_nor_does_that_reading_go_if_the_retracted_file_passes_midnight_and_states_it(
+    add, days, bound, has_earlier
+):
+    if has_earlier:
+        add(Writer().packets(NOON).stating(900, NOON, NOON + 200))
     first = Writer().packets(MIDNIGHT - 300).stating(1000, NOON, MIDNIGHT - 60)
     add(first.packets(MIDNIGHT + 100).stating(1003, NOON, MIDNIGHT + 300), name="first")
     store = add(Writer().packets(MIDNIGHT + 7200).stating(1010, NOON, MIDNIGHT + 7400))

@@ -15,11 +15,11 @@ BEGINNING, LATER = link(200, 5, NOON_US - 60 * US, 20), link(200, 6, NOON_US + 2
 SOURCE, FRESH = link(1200), link(1200, 1)
 
 
-async def append(days, packets, parent, tap, listed=()):
+async def append(days, packets, parent, tap, listed=(), *, growing=True):
     """Send it as a bundle's is: the short way, and if that leaves it, the long one."""
     days.listed_taps, segment = listed, days.segment_of(data := wire.pcap(packets), parent, tap=tap)
     if not await days.index.take_appends([segment], lambda: None, 1, listed):
-        await days.send(data, parent, tap=tap, growing=True)
+        await days.send(data, parent, tap=tap, growing=growing)
 
 
 async def require_all(days, *files):
@@ -28,13 +28,14 @@ async def require_all(days, *files):
 
 @pytest.mark.parametrize("size", [1200, 150], ids=["whole", "followed"])
 @pytest.mark.parametrize("tap", ["a", "b"])
-def test_an_append_that_is_a_merge_is_refused_and_so_is_its_whole_file(tap, size):
+@pytest.mark.parametrize("growing", [False, True])
+def test_an_append_that_is_a_merge_is_refused_and_so_is_its_whole_file(tap, size, growing):
     async def scenario(days):
         await follow(days, SOURCE, size)
         parent = await days.send(wire.pcap(BEGINNING), tap=tap)
-        with pytest.raises(Refused, match="every packet of"):
-            await append(days, merged(SOURCE, FRESH), parent, tap)
-        with pytest.raises(Refused, match="every packet of"):
+        with pytest.raises(Refused, match="every packet of" if growing else "^it has every packet of"):
+            await append(days, merged(SOURCE, FRESH), parent, tap, growing=growing)
+        with pytest.raises(Refused, match=r"^it has every packet of"):
             await days.send(wire.pcap(BEGINNING + merged(SOURCE, FRESH)), tap=tap)
         await require_all(days, SOURCE, BEGINNING)
 

@@ -80,6 +80,13 @@ async def deliver(days, rng, tap, packets):
             try:
                 parent = await days.send(wire.pcap(part), parent, tap=tap, separate=True)
             except ChainEnded:  # Its parent was an earlier sending's append, which has been compacted.
+                ledgers = [await days.index.ledger(name) for name, _ in parent.days]
+                kept = [one for own in ledgers for one in own.receipts if one.segment.start == parent.start]
+                assert any(one.compacts_from and one.segment.end > parent.packets for one in kept)
+                assert not all(
+                    own.ending_with(parent.head, end)
+                    for own, (_, end) in zip(ledgers, parent.days, strict=True)
+                )
                 parent = await days.send(wire.pcap(packets[:end]), tap=tap, separate=True)
             for name in DAYS if rng.random() < 0.3 else ():
                 sent.update({upload: packets for upload in days.files if upload not in sent})

@@ -100,6 +100,7 @@ class MemoryPieces:
 
     async def search(self, segment, index, query):
         """No record has a time of its own."""
+        await self.identities(segment, index, ())
         return b""
 
     def _piece(self, upload, offset, first, end, skip):

@@ -538,6 +538,15 @@ def test_it_outlasts_the_other_historys_expiry_of_the_day_or_readers_are_told(re
     simulate(scenario(), 0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="G1302: only the archive has the late file")
+def test_it_also_outlasts_an_expiry_with_a_late_file():
+    async def scenario():
+        cluster = await parted("true", [], [FILES[1], expire])
+        assert not cluster.judge.day(DAY).off_site and await packets(cluster) == 10
+
+    simulate(scenario(), 0)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="M1302: it still keeps what the expiry deleted")
 def test_and_then_misses_no_capture_that_the_expiry_has_deleted():
     async def scenario():
